@@ -98,7 +98,7 @@ impl Select {
     ) -> Result<LocalRun<'_>, PlanError> {
         let mut plan = self.plan.clone();
         let has_totals = self.is_batch && start_totals(&mut plan.root);
-        let mut params = Params::from([(PLAN_PARAM.into(), plan.to_stored())]);
+        let mut params = Params::from([(PLAN_PARAM.into(), plan.to_stored(Default::default()))]);
         params.extend(self.holds.clone().into_iter().chain(inputs));
         params.insert(BATCH_PARAM.into(), self.is_batch.to_string());
         let spec = JobSpec { tasks: Some(1), params, ..JobSpec::default() };

@@ -11,9 +11,7 @@ use crate::error::{Result, SqlError, refuse};
 use crate::expr::binding_as_format_21;
 use crate::local::Select;
 use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
-use crate::plan::{
-    FormerPlans, Node, Operator, Plan, Table, Version, Windows, keeps_former_results,
-};
+use crate::plan::{FormerPlans, FormerResults, Node, Operator, Plan, Table, Version, Windows};
 use crate::run::{PLAN_PARAM, QUERY_PARAM};
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
@@ -74,7 +72,7 @@ impl Insert {
             return Ok(&self.spec.params[PLAN_PARAM]);
         }
         let plan = self.former_plans.as_ref().map(|it| &it.second);
-        plan.filter(|it| !keeps_former_results(it)).ok_or(Version::Third.format())
+        plan.filter(|it| FormerResults::of(it, false).is_none()).ok_or(Version::Third.format())
     }
 }
 
@@ -272,7 +270,7 @@ impl Session {
         let standbys = self.standbys;
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
-        spec.params.insert(PLAN_PARAM.into(), plan.to_stored());
+        spec.params.insert(PLAN_PARAM.into(), plan.to_stored(self.version));
         Ok(Action::Insert(Box::new(Insert {
             spec,
             stream,

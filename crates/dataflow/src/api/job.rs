@@ -152,6 +152,12 @@ impl Job {
         self.params.contains_key(name).then(|| self.param(name, if_bad))
     }
 
+    /// The format that the cluster uses, which rises at `tagline upgrade finish`.
+    #[doc(hidden)]
+    pub fn cluster_format(&self) -> crate::ClusterFormat {
+        self.graph.borrow().cluster_format.clone()
+    }
+
     /// Lets an upgrade change a parameter: what the job has stored means the same for any value.
     pub fn adjustable(&mut self, name: &str) {
         self.adjustable.push(name.into());

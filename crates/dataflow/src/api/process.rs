@@ -35,6 +35,8 @@ const BLOCK_FUEL: usize = 16;
 const COOLING_FUEL: usize = 64;
 /// The fuel that one chore takes.
 const CHORE_FUEL: usize = 128;
+/// The fuel that one step of background work takes.
+const BACKGROUND_FUEL: usize = 8;
 
 /// Logic that runs for each event of a [`Keyed`] stream, and when its timers fire.
 ///
@@ -100,6 +102,17 @@ pub trait Process: 'static {
     /// Takes a small step with the first of its unfinished events.
     #[doc(hidden)]
     fn go_on(&mut self, _out: &mut Out<'_, Self::Out>) {}
+
+    /// Whether it has work that goes through all of its state. That is then fetched.
+    #[doc(hidden)]
+    fn has_background_work(&mut self) -> bool {
+        false
+    }
+
+    /// Takes a small step with that work, when it could do one of its [`Chores`]. [`Out::time`] is when the last
+    /// record that its task has read was logged.
+    #[doc(hidden)]
+    fn do_background_work(&mut self, _out: &mut Out<'_, Self::Out>) {}
 }
 
 /// Takes the events that a [`Process`] makes.
@@ -479,6 +492,14 @@ impl<K: Key> State<K> {
         self.annex(host, AnnexKind::Keyed)
     }
 
+    /// The same for a few entries that are one task's own. The new tasks of a rescale start without them.
+    #[doc(hidden)]
+    pub fn annexed_task_table<Q: Data, V: Data>(&mut self, host: &str) -> Table<Q, V> {
+        let table = Table::of_own_types();
+        self.graph.borrow_mut().host(host).add_annex(AnnexKind::Own, table.store());
+        table
+    }
+
     /// Has inspections show the entries of such a table as further entries of its host.
     #[doc(hidden)]
     pub fn show_with_host<Q: Data, V: Data>(&mut self, host: &str, table: &Table<(K, Q), V>) {
@@ -635,6 +656,20 @@ impl<P: Process> Running<P> {
         self.call(step, P::go_on);
     }
 
+    /// Takes a step with the process's background work, if all state is here and the turn allows. Says whether it did.
+    fn do_background_work(&mut self, step: &mut OperatorContext) -> bool {
+        if !self.arenas.iter().all(|it| it.borrow().is_all_here()) {
+            let idle = self.arenas.iter().filter(|it| !it.borrow().is_fetching());
+            idle.for_each(|it| it.borrow_mut().fetch_all());
+            return false;
+        }
+        let work = |process: &mut P, out: &mut Out<'_, P::Out>| {
+            out.step.time = out.step.read_to / 1_000_000;
+            process.do_background_work(out);
+        };
+        step.spend(BACKGROUND_FUEL).then(|| self.call(step, work)).is_some()
+    }
+
     /// The time of the first timer that is due, and which of the timers have it.
     #[inline]
     fn next_timer(&self) -> Option<(Time, usize)> {
@@ -725,6 +760,9 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn do_chore(&mut self, step: &mut OperatorContext) -> bool {
+        if self.process.has_background_work() && self.do_background_work(step) {
+            return true;
+        }
         let first = self.chores.iter().find_map(|it| Some((it.next()?, it)));
         let Some((time, chores)) = first.filter(|_| step.spend(CHORE_FUEL)) else { return false };
         let (key, ()) = chores.0.borrow_mut().pop();

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use tagline_state::{Data, Key, Table};
+use tagline_state::{Data, Key, Keys, Table};
 
 use super::page_tree::{PageTrees, Path, is_overfull};
 use super::process::State;
@@ -36,6 +36,13 @@ impl<K: Key> State<K> {
 }
 
 impl<K: Key, T: Data + Clone> SortedLists<K, T> {
+    /// The keys that have rows. Some may come twice.
+    #[doc(hidden)]
+    pub fn keys(&self) -> Keys<K> {
+        let with_page_zero = self.pages.keys().filter_map(|(key, page)| (page == 0).then_some(key));
+        Box::new(self.trees.roots.keys().chain(with_page_zero))
+    }
+
     /// Adds a row to a list that is kept to its first `limit` rows. Says whether it is among those.
     pub fn insert_among_first(
         &mut self,

@@ -1,5 +1,7 @@
 //! A task's part in its operators' [annexes](crate::graph::annex).
 
+use std::time::Duration;
+
 use tagline_state::{Changelog, SharedStore};
 
 use super::Task;
@@ -23,9 +25,12 @@ impl Task {
         self.lanes.iter().flat_map(|lane| lane.graph.annexes())
     }
 
-    /// Takes note that the cluster uses this format or a later one.
-    pub fn note_format(&self, format: u32) {
-        self.lanes.iter().for_each(|lane| lane.graph.cluster_format.raise(format));
+    /// Takes note that the cluster uses this format or a later one. Its operators may have work that waited for that.
+    pub fn note_format(&mut self, format: u32) {
+        for lane in self.lanes.iter_mut().filter(|it| !it.graph.cluster_format.has(format)) {
+            lane.graph.cluster_format.raise(format);
+            lane.wake = Some(Duration::ZERO);
+        }
     }
 
     /// Whether it, or its last commit, is in the middle of overdue work.

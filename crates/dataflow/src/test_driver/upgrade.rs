@@ -53,7 +53,7 @@ impl Rehearsal {
     pub fn raise_format(&mut self) {
         self.format = tagline_log::format::FORMAT;
         self.catalog.apply(&Change::Format(self.format));
-        self.tasks.iter().for_each(|it| it.task.note_format(self.format));
+        self.tasks.iter_mut().for_each(|it| it.task.note_format(self.format));
     }
 
     /// The catalog has no workers, so there the job counts as stopped.

@@ -1,15 +1,79 @@
 //! How the plans of earlier releases run.
 //!
 //! They get the corrected functions wherever no state depends on the former ones, so an earlier release can still take
-//! their jobs over. The former ones stay in what is computed again for a retraction, and in what makes a key.
+//! their jobs over. The former ones stay in what is computed again for a retraction, and in what makes a key, until the
+//! job is converted.
 
-use super::{Join, Lookup, Node, Operator, Origin, Plan};
-use crate::expr::Expr;
+use super::{Join, Lookup, Node, Operator, Origin, Plan, Version};
+use crate::expr::{Expr, Function};
 use crate::value::Type;
 
+/// What the job of an earlier plan is converted to.
+pub(crate) struct Correction {
+    /// It has the same operators as the plan's, and the same types between them.
+    pub root: Node,
+    /// Whether rows that the job no longer has may have had other keys, which no conversion can make up for.
+    pub splits_keys: bool,
+    /// Whether a row that an earlier release upserted may come out differently now.
+    pub rewrites_upserts: bool,
+}
+
 impl Plan {
-    /// Makes a plan of the first version ready for [`Self::correct`].
-    pub(super) fn keep_first_version(&mut self) {
+    /// Takes a plan as it is written. Gives it as it runs until its job is converted, and what it is then.
+    pub(super) fn with_correction(mut self, version: Version) -> (Self, Option<Correction>) {
+        if version == Version::Third {
+            return (self, None);
+        } else if version == Version::First {
+            self.mark_first_version_tables();
+        }
+        let (mut root, rewrites_upserts) = (self.root.clone(), self.has_corrected_upserts(version));
+        root.correct();
+        if version == Version::First {
+            self.keep_first_version();
+        }
+        if !self.keep_if_needed(Expr::keep_format_21) {
+            self.root.correct();
+        }
+        let differs = root != self.root;
+        // Such a job shows the row that came last, which a converted one would be.
+        let has_lost_order = differs && self.rekeys_table() && !self.rekeys_in_order;
+        let splits_keys = has_lost_order || self.has_lost_keys(&root);
+        let correction = Correction { root, splits_keys, rewrites_upserts };
+        (self, (differs || rewrites_upserts).then_some(correction))
+    }
+
+    /// Whether the steps after its last operator with state upsert, and have a function that has been corrected.
+    fn has_corrected_upserts(&self, version: Version) -> bool {
+        let (mut node, mut found) = (&mut self.root.clone(), false);
+        while matches!(node.operator, Operator::Filter(_) | Operator::Project(_)) {
+            for expr in node.exprs() {
+                if version == Version::First {
+                    expr.keep_former_rounding();
+                    expr.keep_former_texts();
+                }
+                expr.keep_format_21();
+                found |= expr.has_former_function();
+            }
+            node = &mut node.inputs[0];
+        }
+        found && self.upsert_key().is_some()
+    }
+
+    /// Whether a function that differs in `corrected` has made keys of rows that no operator keeps.
+    fn has_lost_keys(&self, corrected: &Node) -> bool {
+        let mut marked = self.root.clone();
+        let mark = |expr: &mut Expr| *expr = Function::Not.of([expr.clone()]);
+        marked.visit_keys(self.sink.primary_key.clone(), true, mark);
+        let mut nodes = self.root.all().into_iter().zip(marked.all()).zip(corrected.all());
+        nodes.any(|((own, marked), corrected)| {
+            let [mut own, mut marked, mut corrected] = [own, marked, corrected].map(Node::clone);
+            !own.can_give_all_rows_again()
+                && (own.exprs().zip(marked.exprs()).zip(corrected.exprs()))
+                    .any(|((own, marked), corrected)| own != marked && own != corrected)
+        })
+    }
+
+    fn mark_first_version_tables(&mut self) {
         let mut has_keys = !self.sink.primary_key.is_empty();
         self.root.visit_mut(&mut |node| has_keys |= node.keys > 0 || node.is_updating());
         self.root.visit_mut(&mut |node| {
@@ -18,18 +82,13 @@ impl Plan {
                 table.ignores_schema = has_keys;
             }
         });
+    }
+
+    fn keep_first_version(&mut self) {
         self.visit_retracted(Expr::keep_former_rounding);
         // Release 0.5.0 has already rounded distinct values correctly.
         self.root.visit_keys(self.sink.primary_key.clone(), false, Expr::keep_former_doubles);
         self.keep_if_needed(Expr::keep_former_texts);
-    }
-
-    /// Corrects a plan of the first or second version, if its state allows that.
-    pub(super) fn correct(&mut self) {
-        if !self.keep_if_needed(Expr::keep_format_21) {
-            self.root.visit_mut(&mut |node| node.exprs().for_each(Expr::correct_patterns));
-            self.root.correct_wide_decimals_within();
-        }
     }
 
     /// If its state depends on any function that `keep` keeps, it keeps them all. Otherwise a filter could let a row
@@ -43,13 +102,6 @@ impl Plan {
             self.root.visit_mut(&mut |node| node.exprs().for_each(keep));
         }
         is_needed
-    }
-
-    /// Whether it gives any result that has since been corrected.
-    pub(super) fn keeps_former_results(mut self) -> bool {
-        let mut found = false;
-        self.root.visit_mut(&mut |node| found |= node.exprs().any(|it| it.has_former_function()));
-        found || self.root.tables().any(|it| it.ignores_schema)
     }
 
     /// Drops all that tells a date from a timestamp. The first version took a date plus some days for a timestamp.
@@ -85,6 +137,24 @@ impl Plan {
 }
 
 impl Node {
+    fn correct(&mut self) {
+        self.visit_mut(&mut |node| node.exprs().for_each(Expr::correct_patterns));
+        self.correct_wide_decimals_within();
+    }
+
+    /// Whether every row that it has given, and not retracted, follows from what its operators keep.
+    fn can_give_all_rows_again(&self) -> bool {
+        let can = |at: usize| self.inputs[at].can_give_all_rows_again();
+        self.is_updating()
+            && match &self.operator {
+                Operator::Filter(_) | Operator::Project(_) => can(0),
+                Operator::Union => can(0) && can(1),
+                // It does not keep an outer row whose key has a null.
+                Operator::Join(join) => (0..2).all(|side| !join.is_outer[side] || can(side)),
+                _ => true,
+            }
+    }
+
     /// Visits the expressions that make a key of state or of records, as these `columns` of it do. The values of a distinct
     /// aggregate may count as keys.
     fn visit_keys(&mut self, mut columns: Vec<usize>, with_distinct: bool, visit: fn(&mut Expr)) {

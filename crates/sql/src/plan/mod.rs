@@ -16,8 +16,9 @@ mod upsert;
 use serde::{Deserialize, Serialize};
 use tagline_log::format::FieldSince;
 
+pub(crate) use former::Correction;
 pub use partitions::most_written_partitions;
-pub use stored::keeps_former_results;
+pub use stored::{CONVERT_PARAM, FormerResults};
 pub(crate) use stored::{FormerPlans, StoredPlan, Version};
 pub(crate) use table::{Origin, Table};
 pub(crate) use upsert::UpsertKey;

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tagline_batch::KeyFormat;
 use tagline_log::format::in_format;
 
-use super::{Node, Operator, Plan};
+use super::{Correction, Node, Operator, Plan};
 use crate::expr::Expr;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +46,7 @@ impl Version {
 #[derive(Default)]
 pub(crate) struct StoredPlan {
     pub plan: Option<Plan>,
+    pub correction: Option<Correction>,
     /// It is shown as it was read, since a job does not start if a parameter seems to have changed.
     text: String,
 }
@@ -89,9 +90,9 @@ impl Additions {
 }
 
 impl Plan {
-    /// Its text in the newest version.
-    pub fn to_stored(&self) -> String {
-        encode(Version::Third, &(self, Additions::of(self)))
+    /// Its text in this version, or at least in the second.
+    pub fn to_stored(&self, version: Version) -> String {
+        encode(version.max(Version::Second), &(self, Additions::of(self)))
     }
 }
 
@@ -107,7 +108,7 @@ pub(crate) struct FormerPlans {
 impl FormerPlans {
     /// Takes a plan that was [bound as in format 21](crate::expr::binding_as_format_21), and its root before pruning.
     pub fn new(mut plan: Plan, mut root: Node) -> Self {
-        let second = encode(Version::Second, &(&plan, Additions::of(&plan)));
+        let second = plan.to_stored(Version::Second);
         plan.root.visit_mut(&mut |node| node.exprs().for_each(Expr::use_former_functions));
         let first = encode(Version::First, &plan);
         root.visit_mut(&mut |node| node.exprs().for_each(Expr::fold_as_formerly));
@@ -127,9 +128,33 @@ impl FormerPlans {
     }
 }
 
-/// Whether a job with this plan still gives any result that has since been corrected, because its state depends on that.
-pub fn keeps_former_results(plan: &str) -> bool {
-    plan.parse::<StoredPlan>().is_ok_and(|it| it.plan.is_some_and(Plan::keeps_former_results))
+/// How long the job of an earlier release keeps results that have since been corrected, because its state depends on them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FormerResults {
+    /// `tagline upgrade finish` converts it.
+    UntilUpgradeFinish,
+    /// It is converted once it has the parameter [`CONVERT_PARAM`], and some of its keys may then split.
+    UntilAsked,
+    /// It ignores the schemas in Connect's envelopes, which only a new job does not.
+    WithoutSchemas,
+}
+
+/// The parameter that has a job converted although its keys may split. No earlier release knows it.
+pub const CONVERT_PARAM: &str = "convert";
+
+impl FormerResults {
+    /// What holds for a job with this plan, if it keeps any. `is_asked` says whether it has [`CONVERT_PARAM`].
+    pub fn of(plan: &str, is_asked: bool) -> Option<Self> {
+        let StoredPlan { plan, correction, .. } = plan.parse().ok()?;
+        let root = plan?.root;
+        let correction = correction.filter(|it| it.root != root && !is_asked);
+        match correction.map(|it| it.splits_keys) {
+            Some(true) => Some(Self::UntilAsked),
+            _ if root.tables().any(|it| it.ignores_schema) => Some(Self::WithoutSchemas),
+            Some(false) => Some(Self::UntilUpgradeFinish),
+            None => None,
+        }
+    }
 }
 
 fn encode(version: Version, parts: &impl Serialize) -> String {
@@ -165,14 +190,9 @@ impl FromStr for StoredPlan {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let mut plan =
-            decode(text).ok_or("it is not a plan; start such a job with `tagline sql`")?;
-        if Version::of(text) == Some(Version::First) {
-            plan.keep_first_version();
-        }
-        if Version::of(text) < Some(Version::Third) {
-            plan.correct();
-        }
-        Ok(Self { plan: Some(plan), text: text.into() })
+        let (plan, version) = (decode(text).zip(Version::of(text)))
+            .ok_or("it is not a plan; start such a job with `tagline sql`")?;
+        let (plan, correction) = plan.with_correction(version);
+        Ok(Self { plan: Some(plan), correction, text: text.into() })
     }
 }

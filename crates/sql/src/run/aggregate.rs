@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table};
 
 use super::accumulator::Accumulator;
+use super::conversion::{Conversion, Switch};
 use super::flow::{Change, ChangeMode, Changes, replacement};
-use super::input::KeyedUpdate;
+use super::input::{KeySplitter, KeyedUpdate};
 use crate::plan::{Aggregate, AggregateFunction};
 use crate::value::{GroupKey, PackedRow, Row, Value};
 
@@ -13,6 +14,7 @@ pub(super) fn run(
     input: Keyed<GroupKey, KeyedUpdate>,
     mode: ChangeMode,
     aggregates: Vec<Aggregate>,
+    (splitter, switch): (KeySplitter, Option<Switch>),
     name: &str,
 ) -> Stream<Changes> {
     input.process(|state| {
@@ -30,6 +32,8 @@ pub(super) fn run(
             aggregates,
             mode,
             key_values: Row::new(),
+            splitter,
+            conversion: Conversion::new(state, name, switch, mode.gives_upserts),
         };
         state.divide_by_key();
         state.divide_by(&distinct, |(key, _): (GroupKey, PackedRow)| key);
@@ -43,6 +47,26 @@ struct Group {
     accumulators: Vec<Accumulator>,
 }
 
+impl Group {
+    /// Its result, if its key has these values.
+    #[inline]
+    fn row(&self, key_values: &[Value], aggregates: &[Aggregate]) -> Option<Row> {
+        // Without GROUP BY, even no rows have a result.
+        let exists = self.rows > 0 || key_values.is_empty() && !self.accumulators.is_empty();
+        let results = self
+            .accumulators
+            .iter()
+            .zip(aggregates)
+            .map(|(it, aggregate)| it.result(aggregate.function));
+        exists.then(|| {
+            let mut row = Row::with_capacity(key_values.len() + aggregates.len());
+            row.extend_from_slice(key_values);
+            row.extend(results);
+            row
+        })
+    }
+}
+
 struct Grouping {
     aggregates: Vec<Aggregate>,
     groups: Table<GroupKey, Group>,
@@ -54,6 +78,8 @@ struct Grouping {
     mode: ChangeMode,
     /// Those of the key that is being handled.
     key_values: Row,
+    splitter: KeySplitter,
+    conversion: Conversion,
 }
 
 impl Process for Grouping {
@@ -66,33 +92,21 @@ impl Process for Grouping {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
-        let Self { aggregates, groups, distinct, candidates, mode, key_values } = self;
+        let Self { aggregates, groups, distinct, candidates, mode, key_values, conversion, .. } =
+            self;
+        let era = conversion.era(key, || groups.get(key).is_some());
         // A key that is a record's text has left its values in the rows.
         key_values.clear();
         key_values.extend(update.first_row().values_from(aggregates.len()));
         if key_values.is_empty() {
             key.0.unpack_into(key_values);
         }
-        let row_of = |group: &Group| {
-            // Without GROUP BY, even no rows have a result.
-            let exists = group.rows > 0 || key_values.is_empty() && !group.accumulators.is_empty();
-            let results = group
-                .accumulators
-                .iter()
-                .zip(&*aggregates)
-                .map(|(it, aggregate)| it.result(aggregate.function));
-            exists.then(|| {
-                let mut row = Row::with_capacity(key_values.len() + aggregates.len());
-                row.extend_from_slice(key_values);
-                row.extend(results);
-                row
-            })
-        };
+        let row_of = |group: &Group| group.row(key_values, aggregates);
         let mut group = groups.entry(key);
         let needs_old = !mode.gives_upserts || mode.takes_retractions;
         let old = needs_old.then(|| row_of(&group)).flatten();
         group.accumulators.resize_with(aggregates.len(), Accumulator::default);
-        update.for_each(|Change { row, weight }| {
+        update.for_each(|Change { row, weight, .. }| {
             group.rows += i64::from(weight);
             for (at, value) in
                 (0..aggregates.len()).zip(row.values()).filter(|(_, it)| !it.is_null())
@@ -103,7 +117,7 @@ impl Process for Grouping {
                         AggregateFunction::Min => one.get(0).cmp(&other.get(0)),
                         _ => other.get(0).cmp(&one.get(0)),
                     };
-                    Change { row: PackedRow::new(&[value]), weight }.apply(candidates, key, order);
+                    Change::new(PackedRow::new(&[value]), weight).apply(candidates, key, order);
                     let best = candidates.first(key, 1).first().map(|it| it.get(0));
                     group.accumulators[at] = best.map_or(Accumulator::Empty, Accumulator::Extreme);
                 } else if !is_distinct || comes_or_goes(distinct, *mode, (key, at, &value), weight)
@@ -114,11 +128,24 @@ impl Process for Grouping {
         });
         let new = row_of(&group);
         drop(group);
+        conversion.forget_unless(key, || new.is_some());
         if new.is_none() {
             groups.remove(key);
         }
         let old = old.filter(|_| !mode.gives_upserts || new.is_none());
-        replacement(old, new).into_iter().for_each(|changes| out.emit(changes));
+        replacement(old, new, era).into_iter().for_each(|changes| out.emit(changes));
+    }
+
+    fn has_background_work(&mut self) -> bool {
+        self.conversion.is_under_way()
+    }
+
+    fn do_background_work(&mut self, out: &mut Out<'_, Changes>) {
+        let Some(key) = self.conversion.step(|| self.groups.keys()) else { return };
+        let found = self.groups.get(&key).zip(self.splitter.values_of(&key));
+        let row = found.and_then(|(group, values)| group.row(&values, &self.aggregates));
+        self.conversion.forget_unless(&key, || row.is_some());
+        row.into_iter().for_each(|row| out.emit(vec![Change::converting(row)]));
     }
 }
 

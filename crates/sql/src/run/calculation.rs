@@ -1,5 +1,6 @@
 //! The filters and projections between two operators, as one step that allocates no rows.
 
+use super::conversion::{ByEra, Era, Switch};
 use super::rejects::Rejected;
 use crate::expr::Expr;
 use crate::plan::{AggregateFunction, Node, Operator};
@@ -9,8 +10,9 @@ use crate::value::{Fault, Row, Value, text_bytes};
 /// A row may have so many bytes of text. Even as a pair, it then fits an event.
 pub(super) const MAX_ROW_BYTES: usize = 3 << 19;
 
-pub(super) struct Calculation(Vec<Step>);
+pub(super) struct Calculation(ByEra<Vec<Step>>);
 
+#[derive(PartialEq)]
 enum Step {
     /// Rejects the row of an aggregate if a sum in it does not fit its type.
     CheckSums,
@@ -18,6 +20,7 @@ enum Step {
     Project(Projection),
 }
 
+#[derive(PartialEq)]
 struct Projection {
     width: usize,
     computed: Vec<(usize, Expr)>,
@@ -55,8 +58,13 @@ impl Projection {
 }
 
 impl Calculation {
-    /// The steps that end in this node, and the node that feeds them.
-    pub fn ending_in(mut node: &Node) -> (Self, &Node) {
+    /// The steps that end in a node, and the node that feeds them. Each is given as it was, and as it is corrected.
+    pub fn ending_in<'a>(nodes: [&'a Node; 2], switch: &Switch) -> (Self, [&'a Node; 2]) {
+        let [(former, before), (corrected, after)] = nodes.map(Self::steps);
+        (Self(ByEra::new([former, corrected], switch)), [before, after])
+    }
+
+    fn steps(mut node: &Node) -> (Vec<Step>, &Node) {
         let mut steps = Vec::new();
         loop {
             match &node.operator {
@@ -66,16 +74,26 @@ impl Calculation {
                     if all.iter().any(|it| it.function == AggregateFunction::Sum) =>
                 {
                     steps.insert(0, Step::CheckSums);
-                    return (Self(steps), node);
+                    return (steps, node);
                 }
-                _ => return (Self(steps), node),
+                _ => return (steps, node),
             }
             node = &node.inputs[0];
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.0.get(Era::Corrected).is_empty()
+    }
+
+    pub fn has_former_functions(&self) -> bool {
+        self.0.differs()
+    }
+
+    /// Whether the former and the corrected functions make the same of this row, or both reject it.
+    pub fn eras_agree(&mut self, row: &Row) -> bool {
+        let mut outcome = |era| self.run(&mut row.clone(), era, |it| Ok(it.clone())).ok();
+        outcome(Era::Former) == outcome(Era::Corrected)
     }
 
     /// What `finish` makes of the row's result, unless a filter drops it.
@@ -83,14 +101,19 @@ impl Calculation {
     pub fn run<T>(
         &mut self,
         row: &mut Row,
+        era: Era,
         finish: impl FnOnce(&mut Row) -> Result<T, Fault>,
     ) -> Result<Option<T>, Rejected> {
-        let Some(row) = self.result(row)? else { return Ok(None) };
+        let Some(row) = self.result(row, era)? else { return Ok(None) };
         finish(row).map(Some).map_err(|reason| Rejected::new(reason, row))
     }
 
-    fn result<'a>(&'a mut self, mut row: &'a mut Row) -> Result<Option<&'a mut Row>, Rejected> {
-        for step in &mut self.0 {
+    fn result<'a>(
+        &'a mut self,
+        mut row: &'a mut Row,
+        era: Era,
+    ) -> Result<Option<&'a mut Row>, Rejected> {
+        for step in self.0.get_mut(era) {
             match step {
                 Step::CheckSums if row.iter().all(is_in_range) => {}
                 Step::CheckSums => {

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use tagline_stream::{SortedLists, Stream};
 
+use super::conversion::Era;
 use crate::value::{GroupKey, PackedRow, Row};
 
 /// A row that is added, with a weight of 1, or retracted, with -1.
@@ -12,6 +13,14 @@ use crate::value::{GroupKey, PackedRow, Row};
 pub(super) struct Change<T = Row> {
     pub row: T,
     pub weight: i8,
+    #[serde(skip)]
+    pub era: Era,
+}
+
+impl<T> Change<T> {
+    pub fn new(row: T, weight: i8) -> Self {
+        Self { row, weight, era: Era::Current }
+    }
 }
 
 impl Change<PackedRow> {
@@ -44,11 +53,11 @@ pub(super) struct ChangeMode {
 }
 
 /// The changes that turn `old` into `new`.
-pub(super) fn replacement(old: Option<Row>, new: Option<Row>) -> Option<Changes> {
+pub(super) fn replacement(old: Option<Row>, new: Option<Row>, era: Era) -> Option<Changes> {
     let is_changed = old != new;
     let changes = [(old, -1), (new, 1)]
         .into_iter()
-        .filter_map(|(row, weight)| Some(Change { row: row?, weight }));
+        .filter_map(|(row, weight)| Some(Change { row: row?, weight, era }));
     is_changed.then(|| changes.collect())
 }
 
@@ -67,7 +76,7 @@ impl<T: 'static> Flow<T> {
 
     pub fn into_changes(self) -> Stream<Changes<T>> {
         match self {
-            Self::Rows(rows) => rows.map(|row| vec![Change { row, weight: 1 }]),
+            Self::Rows(rows) => rows.map(|row| vec![Change::new(row, 1)]),
             Self::Changes(changes) => changes,
         }
     }

@@ -45,7 +45,7 @@ impl HiddenRows {
     ) -> Option<String> {
         let mut rows = self.recent.remove(key).unwrap_or_default();
         rows.extend(shown);
-        for Change { row, weight } in changes {
+        for Change { row, weight, .. } in changes {
             self.shorten(key, &mut rows);
             if weight > 0 {
                 rows.push(row);

@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{Either, Keyed, Stream};
 
 use super::calculation::{Calculation, MAX_ROW_BYTES};
+use super::conversion::{Era, Switch};
 use super::flow::{Change, Changes, Flow};
+use super::join_conversion::tell_eras_by_keys;
 use super::rejects::Rejects;
 use crate::value::json::{Field, RowWriter};
-use crate::value::{Fault, GroupKey, PackedRow, Row, Type};
+use crate::value::{Fault, GroupKey, PackedRow, Row, Type, Value};
 
 pub(super) struct Input {
     pub flow: Flow,
@@ -44,7 +46,7 @@ impl Update {
     #[inline]
     pub fn for_each(self, mut visit: impl FnMut(Change<PackedRow>)) {
         match self {
-            Self::Insert(row) => visit(Change { row, weight: 1 }),
+            Self::Insert(row) => visit(Change::new(row, 1)),
             Self::Changes(changes) => changes.into_iter().for_each(visit),
         }
     }
@@ -54,6 +56,7 @@ pub(super) type KeyedRows = Keyed<GroupKey, (GroupKey, PackedRow)>;
 pub(super) type KeyedUpdate = (GroupKey, Update);
 
 /// Takes the key off the end of rows.
+#[derive(Clone)]
 pub(super) struct KeySplitter {
     keys: usize,
     /// If set, a key is the text of a record's key, and the rows keep its values.
@@ -72,6 +75,16 @@ impl KeySplitter {
         Self {
             writer: (!is_alike).then(|| RowWriter::new(parts.to_vec())),
             ..Self::new(parts.len())
+        }
+    }
+
+    /// The values of a key that it has made. There are none if the key can be no record's.
+    pub fn values_of(&self, key: &GroupKey) -> Option<Row> {
+        let values = Row::from_iter(key.0.values());
+        match (&self.writer, &values[..]) {
+            (None, _) => Some(values),
+            (Some(writer), [Value::Text(text)]) => writer.read_key(text).ok(),
+            _ => None,
         }
     }
 
@@ -96,25 +109,33 @@ impl Input {
         finish: impl FnMut(&mut Row) -> Result<T, Fault> + 'static,
     ) -> Flow<T> {
         let steps = RefCell::new((self.calculation, finish));
-        let convert = move |mut row: Row| {
-            let (calculation, finish) = &mut *steps.borrow_mut();
-            calculation.run(&mut row, finish)
-        };
         match self.flow {
-            Flow::Rows(rows) => {
-                Flow::Rows(self.rejects.divert(rows.filter_map(move |row| match convert(row) {
+            Flow::Rows(rows) => Flow::Rows(self.rejects.divert(rows.filter_map(move |mut row| {
+                let (calculation, finish) = &mut *steps.borrow_mut();
+                match calculation.run(&mut row, Era::Current, finish) {
                     Ok(converted) => converted.map(Either::Left),
                     Err(rejected) => Some(Either::Right(rejected)),
-                })))
-            }
+                }
+            }))),
             Flow::Changes(changes) => {
                 Flow::Changes(self.rejects.divert(changes.flat_map(move |changes| {
                     let (mut kept, mut all_rejected) =
                         (Vec::with_capacity(changes.len()), Vec::new());
-                    for Change { row, weight } in changes {
-                        match convert(row) {
-                            Ok(row) => kept.extend(row.map(|row| Change { row, weight })),
-                            Err(rejected) => all_rejected.extend((weight > 0).then_some(rejected)),
+                    let (calculation, finish) = &mut *steps.borrow_mut();
+                    let mut run = |calculation: &mut Calculation, change| {
+                        let Change { mut row, weight, era } = change;
+                        let is_new = weight > 0 && era != Era::Converting;
+                        match calculation.run(&mut row, era, &mut *finish) {
+                            Ok(row) => kept.extend(row.map(|row| Change { row, weight, era })),
+                            Err(rejected) => all_rejected.extend(is_new.then_some(rejected)),
+                        }
+                    };
+                    for change in changes {
+                        if change.era == Era::Converting && !calculation.eras_agree(&change.row) {
+                            let both = Change::conversion(change.row.clone(), change.row);
+                            both.into_iter().for_each(|it| run(calculation, it));
+                        } else {
+                            run(calculation, change);
                         }
                     }
                     let kept = (!kept.is_empty()).then_some(Either::Left(kept));
@@ -138,10 +159,22 @@ impl Input {
         self.convert(move |row| Ok(splitter.split(row))).into_rows().key_by(|(key, _)| key.clone())
     }
 
-    pub fn keyed(self, mut splitter: KeySplitter) -> Keyed<GroupKey, KeyedUpdate> {
+    pub fn keyed(self, splitter: KeySplitter) -> Keyed<GroupKey, KeyedUpdate> {
+        self.keyed_for_join(splitter, None)
+    }
+
+    /// It takes a switch for an outer side of a join that has anything to convert.
+    pub fn keyed_for_join(
+        self,
+        mut splitter: KeySplitter,
+        switch: Option<Switch>,
+    ) -> Keyed<GroupKey, KeyedUpdate> {
         let updates = match self.convert(move |row| Ok(splitter.split(row))) {
             Flow::Rows(rows) => rows.map(|(key, row)| (key, Update::Insert(row))),
-            Flow::Changes(changes) => {
+            Flow::Changes(mut changes) => {
+                if let Some(switch) = switch {
+                    changes = tell_eras_by_keys(changes, switch);
+                }
                 by_key(changes, PackedRow::size_bytes).map(|(key, all)| (key, Update::Changes(all)))
             }
         };
@@ -156,14 +189,17 @@ pub(super) fn by_key<K: Ord + Clone + 'static, T: 'static>(
 ) -> Stream<(K, Changes<T>)> {
     changes.flat_map(move |changes| {
         let (mut full, mut open) = (Vec::new(), BTreeMap::<K, (usize, Changes<T>)>::new());
-        for Change { row: (key, row), weight } in changes {
+        // A conversion that has come this far has changed nothing.
+        for Change { row: (key, row), weight, .. } in
+            changes.into_iter().filter(|it| it.era != Era::Converting)
+        {
             let (bytes, piece) = open.entry(key.clone()).or_default();
             if *bytes + bytes_of(&row) > MAX_ROW_BYTES && !piece.is_empty() {
                 full.push((key, std::mem::take(piece)));
                 *bytes = 0;
             }
             *bytes += bytes_of(&row) + 8;
-            piece.push(Change { row, weight });
+            piece.push(Change::new(row, weight));
         }
         full.into_iter().chain(open.into_iter().map(|(key, (_, piece))| (key, piece)))
     })

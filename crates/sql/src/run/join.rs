@@ -5,18 +5,21 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use tagline_stream::{AsOf, Either, Keyed, Out, Process, Stream, Time, Unfinished, VersionedTable};
 
+use super::conversion::{ByEra, Conversion, Era, Switch};
 use super::flow::{Change, Changes, Flow};
 use super::input::{KeyedRows, KeyedUpdate};
+use super::join_conversion::{KeyConversion, era_told_by};
 use super::kept_rows::{Kept, KeptRows};
 use super::rejects::Rejected;
-use crate::plan::{Join, Lookup};
+use crate::expr::Expr;
+use crate::plan::{Lookup, Node};
 use crate::value::{GroupKey, PackedRow, Row, Value, text_bytes};
 
 /// An event that may make more pairs than this is handled in steps, between which the task can commit.
 const MAX_PAIRS_AT_ONCE: u64 = 32;
 /// A step ends only once its changes are so large. So an event with few partners takes effect at once, however many
 /// rows it has to try.
-const STEP_BYTES: usize = 256 << 10;
+pub(super) const STEP_BYTES: usize = 256 << 10;
 
 /// Its own rows have `width` columns.
 pub(super) fn within(
@@ -38,7 +41,8 @@ pub(super) fn look_up(
     rows: KeyedRows,
     table: VersionedTable<GroupKey, PackedRow>,
     width: usize,
-    Lookup { is_by_arrival, is_outer, condition }: Lookup,
+    Lookup { is_by_arrival, is_outer, .. }: Lookup,
+    condition: ByEra<Expr>,
     name: &str,
 ) -> Stream<Either<Row, Rejected>> {
     let as_of = if is_by_arrival { AsOf::LogOrder } else { AsOf::EventTime };
@@ -47,7 +51,7 @@ pub(super) fn look_up(
         let split = row.len();
         if let Some(partner) = partner {
             partner.unpack_into(&mut row);
-            match condition.holds(&row) {
+            match condition.get(Era::Current).holds(&row) {
                 Ok(true) => return Some(Either::Left(row)),
                 Ok(false) => row.truncate(split),
                 Err(reason) => return Some(Either::Right(Rejected::new(reason, &row))),
@@ -58,34 +62,49 @@ pub(super) fn look_up(
     })
 }
 
-/// Each side has a width, and may retract rows or not.
 pub(super) fn run(
     [left, right]: [Keyed<GroupKey, KeyedUpdate>; 2],
-    join: Join,
-    (widths, retracts): ([usize; 2], [bool; 2]),
+    (node, is_outer): (&Node, [bool; 2]),
+    (condition, switch): (ByEra<Expr>, Option<Switch>),
     name: &str,
 ) -> Stream<Joined> {
+    let widths = [0, 1].map(|side| node.inputs[side].width - node.keys);
+    let retracts = [0, 1].map(|side| node.inputs[side].is_updating());
     left.connect(right).process(|state| {
         state.divide_by_key();
         let names = ["left", "right"].map(|side| format!("{name} {side}"));
         let sides = [0, 1].map(|side| KeptRows::new(state, &names[side], retracts[side]));
-        Joining { pairer: Pairer { join, sides, widths }, unfinished: state.unfinished(&names[0]) }
+        Joining {
+            pairer: Pairer { is_outer, condition, sides, widths, era: Era::Current },
+            keys: node.keys,
+            retracts,
+            unfinished: state.unfinished(&names[0]),
+            converting: switch.is_some().then(|| state.unfinished(&names[0])),
+            conversion: Conversion::new(state, &names[0], switch, false),
+        }
     })
 }
 
-type Joined = Either<Changes, Rejected>;
+pub(super) type Joined = Either<Changes, Rejected>;
 
 /// A change of one side, and how many partners it has found so far.
 type Counted = (Change<PackedRow>, i64);
 
-struct Pairer {
-    join: Join,
-    sides: [KeptRows; 2],
-    widths: [usize; 2],
+pub(super) struct Pairer {
+    pub is_outer: [bool; 2],
+    pub condition: ByEra<Expr>,
+    pub sides: [KeptRows; 2],
+    pub widths: [usize; 2],
+    /// That of the event that is being handled.
+    era: Era,
+}
+
+pub(super) fn bytes_of(change: &Change) -> usize {
+    size_of_val(&change.row[..]) + text_bytes(&change.row)
 }
 
 /// A row of the result, of which `own` is the part of this side.
-fn pair(
+pub(super) fn pair(
     widths: [usize; 2],
     side: usize,
     own: Option<&PackedRow>,
@@ -103,21 +122,25 @@ fn pair(
 }
 
 impl Pairer {
+    fn has_rows(&mut self, key: &GroupKey) -> bool {
+        self.sides.iter_mut().any(|it| !it.rows.numbers(key).is_empty())
+    }
+
     /// Pairs a change with the other side's rows that have these numbers.
     fn meet(
         &mut self,
         (key, side): (&GroupKey, usize),
-        (Change { row, weight }, partners): &mut Counted,
+        (Change { row, weight, .. }, partners): &mut Counted,
         numbers: Range<u64>,
         (changes, out): (&mut Changes, &mut Out<'_, Joined>),
     ) {
-        let (others, weight) = (&mut self.sides[1 - side].rows, *weight);
+        let (others, weight, era) = (&mut self.sides[1 - side].rows, *weight, self.era);
         for number in numbers {
             let other = others.get(key, number).expect("it is numbered");
             let both = pair(self.widths, side, Some(row), Some(&other.row));
             drop(other);
-            match self.join.condition.holds(&both) {
-                Ok(true) => changes.push(Change { row: both, weight }),
+            match self.condition.get(era).holds(&both) {
+                Ok(true) => changes.push(Change { row: both, weight, era }),
                 Err(reason) if weight > 0 => {
                     out.emit(Either::Right(Rejected::new(reason, &both)));
                     continue;
@@ -125,12 +148,11 @@ impl Pairer {
                 _ => continue,
             }
             *partners += 1;
-            if self.join.is_outer[1 - side] {
+            if self.is_outer[1 - side] {
                 let mut other = others.get_mut(key, number).expect("it is numbered");
-                other.partners += i64::from(weight);
-                if other.partners == i64::from(weight.max(0)) {
+                if other.count_partner(weight) {
                     let row = pair(self.widths, side, None, Some(&other.row));
-                    changes.push(Change { row, weight: -weight });
+                    changes.push(Change { row, weight: -weight, era });
                 }
             }
         }
@@ -138,12 +160,13 @@ impl Pairer {
 
     /// Makes a change to its own side, once it has met all rows of the other.
     fn finish(&mut self, (key, side): (&GroupKey, usize), counted: Counted, changes: &mut Changes) {
-        let (Change { row, weight }, partners) = counted;
-        if self.join.is_outer[side] && partners == 0 {
-            changes.push(Change { row: pair(self.widths, side, Some(&row), None), weight });
+        let (Change { row, weight, .. }, partners) = counted;
+        if self.is_outer[side] && partners == 0 {
+            let row = pair(self.widths, side, Some(&row), None);
+            changes.push(Change { row, weight, era: self.era });
         }
         // A null equals nothing, so such a row is not kept. An inner side has none.
-        if self.join.is_outer[side] && key.0.values().any(|it| it.is_null()) {
+        if self.is_outer[side] && key.has_null() {
             return;
         }
         match weight > 0 {
@@ -166,8 +189,13 @@ struct Pairing {
 
 struct Joining {
     pairer: Pairer,
+    /// How many values a key has, and whether each side may retract rows.
+    keys: usize,
+    retracts: [bool; 2],
     /// It has at most one, since events come straight from a shuffle, and its lane takes none meanwhile.
     unfinished: Unfinished<Pairing>,
+    converting: Option<Unfinished<KeyConversion>>,
+    conversion: Conversion,
 }
 
 fn emit(changes: Changes, out: &mut Out<'_, Joined>) {
@@ -187,6 +215,11 @@ impl Process for Joining {
             Either::Left(changes) => (0, changes),
             Either::Right(changes) => (1, changes),
         };
+        self.pairer.era = match self.converting.is_some() && key.has_null() {
+            true if self.retracts[side] => era_told_by(key, self.keys),
+            true => Era::Current,
+            false => self.conversion.era(key, || self.pairer.has_rows(key)),
+        };
         let rest = self.pairer.sides[1 - side].rows.numbers(key);
         let others = rest.end - rest.start;
         if self.unfinished.must_take(others > 1 && others * update.count() > MAX_PAIRS_AT_ONCE) {
@@ -200,15 +233,39 @@ impl Process for Joining {
             self.pairer.meet((key, side), &mut counted, rest.clone(), (&mut changes, out));
             self.pairer.finish((key, side), counted, &mut changes);
         });
+        self.conversion.forget_unless(key, || self.pairer.has_rows(key));
         emit(changes, out);
     }
 
+    fn has_background_work(&mut self) -> bool {
+        self.conversion.is_under_way()
+    }
+
+    fn do_background_work(&mut self, out: &mut Out<'_, Joined>) {
+        let keys = || {
+            let [left, right] = self.pairer.sides.each_ref().map(|it| it.rows.keys());
+            Box::new(left.chain(right)) as _
+        };
+        let Some(key) = self.conversion.step(keys) else { return };
+        self.conversion.forget_unless(&key, || self.pairer.has_rows(&key));
+        let mut work = KeyConversion { key, done: 0 };
+        if !work.go_on(&mut self.pairer, out) {
+            self.converting.as_mut().expect("it has anything to convert").push(work, out);
+        }
+    }
+
     fn has_unfinished(&mut self) -> bool {
-        self.unfinished.has_any()
+        self.unfinished.has_any() || self.converting.as_mut().is_some_and(Unfinished::has_any)
     }
 
     fn go_on(&mut self, out: &mut Out<'_, Joined>) {
+        if let Some(converting) = &mut self.converting
+            && converting.has_any()
+        {
+            return converting.go_on(out, |work, out| work.go_on(&mut self.pairer, out));
+        }
         self.unfinished.go_on(out, |Pairing { key, side, input, rest }, out| {
+            self.pairer.era = self.conversion.era(key, || true);
             let (mut changes, mut bytes) = (Changes::new(), 0);
             while bytes < STEP_BYTES
                 && let Some(number) = rest.next()
@@ -222,12 +279,12 @@ impl Process for Joining {
                         (&mut changes, out),
                     );
                 }
-                let bytes_of = |it: &Change| size_of_val(&it.row[..]) + text_bytes(&it.row);
                 bytes += changes[before..].iter().map(bytes_of).sum::<usize>();
             }
             let is_finished = rest.start == rest.end;
             if is_finished {
                 input.drain(..).for_each(|it| self.pairer.finish((key, *side), it, &mut changes));
+                self.conversion.forget_unless(key, || self.pairer.has_rows(key));
             }
             emit(changes, out);
             is_finished

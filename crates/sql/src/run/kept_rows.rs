@@ -18,6 +18,14 @@ pub(super) struct Kept {
     pub partners: i64,
 }
 
+impl Kept {
+    /// Counts a partner that comes or goes, and says whether that is its only one.
+    pub fn count_partner(&mut self, weight: i8) -> bool {
+        self.partners += i64::from(weight);
+        self.partners == i64::from(weight.max(0))
+    }
+}
+
 pub(super) struct KeptRows {
     pub rows: Queues<GroupKey, Kept>,
     index: RowIndex<GroupKey>,

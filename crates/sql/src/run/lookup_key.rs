@@ -5,10 +5,8 @@
 
 use tagline_batch::KeyFormat;
 
-use crate::names::is_same_name;
 use crate::plan::StoredPlan;
-use crate::value::json::{Field, RowWriter, for_each_field};
-use crate::value::{Fault, Value, cast};
+use crate::value::json::{Field, RowWriter};
 
 /// The primary key of the table that a SQL job writes.
 pub struct ResultKey {
@@ -31,7 +29,8 @@ impl ResultKey {
     /// The text under which the job keeps the row that `key` names.
     pub fn normalize(&self, key: &str) -> Result<String, String> {
         let mut text = String::new();
-        let written = self.read(key).and_then(|values| self.writer.write_key(&values, &mut text));
+        let written =
+            self.writer.read_key(key).and_then(|values| self.writer.write_key(&values, &mut text));
         match written {
             Ok(()) => Ok(text),
             Err(fault) if self.is_object => {
@@ -41,19 +40,5 @@ impl ResultKey {
             // No row has a key that is no value of its type.
             Err(_) => Ok(key.into()),
         }
-    }
-
-    fn read(&self, key: &str) -> Result<Vec<Value>, Fault> {
-        if !self.is_object {
-            return Ok(vec![cast::parse(key, self.fields[0].ty)?]);
-        }
-        let mut given = Vec::new();
-        for_each_field(key, |name, json| given.push((name.to_owned(), json)))?;
-        let value = |field: &Field| {
-            let named = given.iter().filter(|it| is_same_name(&it.0, &field.name));
-            let found = named.max_by_key(|it| it.0 == field.name);
-            field.read(found.ok_or_else(|| format!("{} is missing", field.name))?.1)
-        };
-        self.fields.iter().map(value).collect()
     }
 }

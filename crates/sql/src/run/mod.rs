@@ -8,12 +8,14 @@ mod aggregate;
 mod arrival;
 mod binary;
 mod calculation;
+mod conversion;
 mod deduplication;
 mod first_logged;
 mod flow;
 mod hidden_rows;
 mod input;
 mod join;
+mod join_conversion;
 mod kept_rows;
 mod large_sum;
 mod lookup_key;
@@ -35,11 +37,15 @@ pub use lookup_key::ResultKey;
 pub(crate) use scan::{BATCH_PARAM, END_HEADER};
 
 use self::calculation::Calculation;
+use self::conversion::{ByEra, Switch};
 use self::flow::{ChangeMode, Flow};
 use self::input::{Input, KeySplitter};
 use self::rejects::Rejects;
 use self::scan::Scans;
-use crate::plan::{Node, Operator, Plan, StoredPlan, UpsertKey, Version};
+use crate::expr::Expr;
+use crate::plan::{
+    CONVERT_PARAM, Correction, Join, Lookup, Node, Operator, Plan, StoredPlan, UpsertKey, Version,
+};
 
 /// The parameter that has a job's plan.
 pub const PLAN_PARAM: &str = "plan";
@@ -71,10 +77,7 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
 
 fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     let stored = job.param(PLAN_PARAM, StoredPlan::default());
-    let (version, mut plan) = (stored.version(), stored.plan?);
-    if plan.upserts_records() || plan.rekeys_in_order {
-        plan.root.append_arrival(&mut 0);
-    }
+    let (version, plan) = (stored.version(), stored.plan?);
     if plan.closes_sessions_at_once {
         job.close_sessions_at_once();
     }
@@ -92,35 +95,81 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
     let reads_schemas = binary::is_read(job, version);
     let rejects = Rejects(plan.rejects.clone());
     job.rejects().write(Sink::json(&plan.rejects));
-    let mut root = plan.root.clone();
-    root.append_partitions();
-    let mut builder = Builder { scans: Scans::new(job, &root, can_end, reads_schemas), rejects };
-    let result = builder.input(&root, false, plan.upsert_key());
+    let correction = stored.correction.as_ref();
+    let switch = correction.map_or(Switch::Off, |it| switch_for(job, it));
+    let roots = [&plan.root, correction.map_or(&plan.root, |it| &it.root)].map(|root| {
+        let mut root = root.clone();
+        if plan.upserts_records() || plan.rekeys_in_order {
+            root.append_arrival(&mut 0);
+        }
+        root.append_partitions();
+        root
+    });
+    let scans = Scans::new(job, roots.each_ref(), &switch, can_end, reads_schemas);
+    let needs = Needs { is_on_time: false, eras: correction.is_some_and(|it| it.rewrites_upserts) };
+    let result =
+        Builder { scans, rejects, switch }.input(roots.each_ref(), needs, plan.upsert_key());
     Some((plan, result))
+}
+
+fn switch_for(job: &mut Job, correction: &Correction) -> Switch {
+    if job.param_if_given(CONVERT_PARAM, true).is_some() {
+        Switch::On
+    } else if correction.splits_keys {
+        Switch::Off
+    } else {
+        Switch::AtUpgradeFinish(job.cluster_format())
+    }
+}
+
+/// What the steps after an operator need of its rows.
+#[derive(Clone, Copy)]
+struct Needs {
+    /// Late rows must be rejected, because something further on gives a result only once.
+    is_on_time: bool,
+    /// They must be [converted](conversion), because a function on their way to the next state has been corrected.
+    eras: bool,
 }
 
 struct Builder {
     scans: Scans,
     rejects: Rejects,
+    switch: Switch,
 }
 
 impl Builder {
-    /// With `is_on_time`, late rows are rejected, because something further on gives a result only once.
-    fn input(&mut self, node: &Node, is_on_time: bool, upsert: Option<UpsertKey>) -> Input {
-        let (calculation, node) = Calculation::ending_in(node);
-        Input {
-            flow: self.flow(node, is_on_time, upsert),
-            calculation,
-            rejects: self.rejects.clone(),
-        }
+    /// Takes a node as it was, and as it is corrected. Except in an earlier release's plan, those are the same.
+    fn input(&mut self, nodes: [&Node; 2], mut needs: Needs, upsert: Option<UpsertKey>) -> Input {
+        let (calculation, nodes) = Calculation::ending_in(nodes, &self.switch);
+        needs.eras |= calculation.has_former_functions();
+        Input { flow: self.flow(nodes, needs, upsert), calculation, rejects: self.rejects.clone() }
     }
 
-    fn flow(&mut self, node: &Node, is_on_time: bool, upsert: Option<UpsertKey>) -> Flow {
+    fn flow(&mut self, nodes: [&Node; 2], needs: Needs, upsert: Option<UpsertKey>) -> Flow {
+        let [node, _] = nodes;
+        let conditions = nodes.map(|it| match &it.operator {
+            Operator::Join(Join { condition, .. }) | Operator::Lookup(Lookup { condition, .. }) => {
+                condition.clone()
+            }
+            _ => Expr::TRUE,
+        });
+        let condition = ByEra::new(conditions, &self.switch);
+        let converts = node.is_updating() && (needs.eras || condition.differs());
+        let switch = converts.then(|| self.switch.clone());
+        // Whether the rows of this input may pass through without being kept.
+        let passes = |at: usize| match &node.operator {
+            Operator::Join(join) => join.is_outer[at],
+            operator => *operator == Operator::Union,
+        };
         let closes = match &node.operator {
             Operator::TopN(top) => top.closes.is_some(),
             operator => matches!(operator, Operator::WindowAggregate(..)),
         };
-        let mut input = |at: usize| self.input(&node.inputs[at], is_on_time || closes, None);
+        let mut input = |at: usize| {
+            let needs =
+                Needs { is_on_time: needs.is_on_time || closes, eras: converts && passes(at) };
+            self.input(nodes.map(|it| &it.inputs[at]), needs, None)
+        };
         let Node { keys, width, .. } = *node;
         let takes_retractions = node.inputs.iter().any(Node::is_updating);
         let mode = ChangeMode { takes_retractions, gives_upserts: upsert.is_some() };
@@ -128,7 +177,7 @@ impl Builder {
         let splitter = parts.map_or(KeySplitter::new(keys), |it| KeySplitter::like_records(&it));
         let changes = match node.operator.clone() {
             Operator::Scan(table) => {
-                return self.scans.take(&table, is_on_time.then_some(&self.rejects));
+                return self.scans.take(&table, needs.is_on_time.then_some(&self.rejects));
             }
             Operator::Filter(_) | Operator::Project(_) => {
                 unreachable!("it is part of a calculation")
@@ -158,21 +207,27 @@ impl Builder {
                 let (rows, name) = (input(0).keyed_rows(keys), self.scans.next_name());
                 let table = self.scans.take_versions(table);
                 return Flow::Rows(
-                    self.rejects.divert(join::look_up(rows, table, width, lookup, &name)),
+                    self.rejects
+                        .divert(join::look_up(rows, table, width, lookup, condition, &name)),
                 );
             }
             Operator::Versions(_) => unreachable!("only a lookup reads them"),
-            Operator::Aggregate(aggregates) => {
-                aggregate::run(input(0).keyed(splitter), mode, aggregates, &self.scans.next_name())
-            }
+            Operator::Aggregate(aggregates) => aggregate::run(
+                input(0).keyed(splitter.clone()),
+                mode,
+                aggregates,
+                (splitter, switch),
+                &self.scans.next_name(),
+            ),
             Operator::Join(join) => {
-                let widths = [0, 1].map(|side| node.inputs[side].width - keys);
-                let sides = [0, 1].map(|side| input(side).keyed(KeySplitter::new(keys)));
-                let retracts = [0, 1].map(|side| node.inputs[side].is_updating());
+                let sides = [0, 1].map(|side| {
+                    let switch = switch.clone().filter(|_| passes(side));
+                    input(side).keyed_for_join(KeySplitter::new(keys), switch)
+                });
                 self.rejects.divert(join::run(
                     sides,
-                    join,
-                    (widths, retracts),
+                    (node, join.is_outer),
+                    (condition, switch),
                     &self.scans.next_name(),
                 ))
             }
@@ -189,9 +244,13 @@ impl Builder {
                     &self.scans.next_name(),
                 );
             }
-            Operator::TopN(top) => {
-                top_n::run(input(0).keyed(splitter), mode, (top, node), &self.scans.next_name())
-            }
+            Operator::TopN(top) => top_n::run(
+                input(0).keyed(splitter),
+                mode,
+                (top, node),
+                switch,
+                &self.scans.next_name(),
+            ),
         };
         match node.is_updating() {
             true => Flow::Changes(changes.unordered()),

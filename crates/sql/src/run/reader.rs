@@ -6,6 +6,7 @@
 use tagline_batch::{Destination, KeyFormat, KeyValue, Unframed, decode_logical_types, read_key};
 use tagline_stream::{FlatObject, JsonField, Message, Time};
 
+use super::conversion::{ByEra, Era, Switch};
 use crate::names::is_same_name;
 use crate::plan::{Origin, Table};
 use crate::value::json;
@@ -17,6 +18,7 @@ const OTHER_CASE: usize = usize::MAX;
 #[derive(Clone)]
 pub(super) struct RowReader {
     table: Table,
+    origins: ByEra<Vec<Origin>>,
     /// The names of its columns, up to the first that JSON would escape.
     plain_names: Vec<String>,
     /// The columns that are checked or computed once the fields have been read.
@@ -26,7 +28,10 @@ pub(super) struct RowReader {
 }
 
 impl RowReader {
-    pub fn new(table: &Table) -> Self {
+    /// Takes a table as it was, and as it is corrected.
+    pub fn new(tables: [&Table; 2], switch: &Switch) -> Self {
+        let [table, _] = tables;
+        let origins = tables.map(|it| it.columns.iter().map(|it| it.1.clone()).collect());
         let names = table.columns.iter().map(|(field, _)| field.name.clone());
         let completed = (0..table.columns.len()).filter(|&at| match &table.columns[at] {
             (field, Origin::Field) => field.is_required,
@@ -35,6 +40,7 @@ impl RowReader {
         let is_column = |name: &&str| table.columns.iter().any(|it| is_same_name(&it.0.name, name));
         Self {
             table: table.clone(),
+            origins: ByEra::new(origins, switch),
             plain_names: names.take_while(|it| !json::needs_escapes(it)).collect(),
             completed: completed.collect(),
             envelope_columns: ["schema", "payload"].into_iter().filter(is_column).count(),
@@ -166,8 +172,9 @@ impl RowReader {
     #[inline]
     fn complete(&self, mut row: Row, message: &Message<'_>) -> Result<(Row, Time), Fault> {
         let Table { columns, watermark, .. } = &self.table;
+        let origins = self.origins.get(Era::Current);
         for &at in &self.completed {
-            match &columns[at] {
+            match (&columns[at].0, &origins[at]) {
                 (_, Origin::Computed(expr)) => row[at] = expr.eval(&row)?.into_owned(),
                 (_, Origin::Logged) => row[at] = Value::Integer(message.logged),
                 (_, Origin::Offset(())) => row[at] = Value::Integer(message.offset as i64),
@@ -185,6 +192,19 @@ impl RowReader {
                 columns[at].0.name
             )),
         }
+    }
+
+    /// A row with the computed columns that the corrected functions give it. One that they reject stays as it is.
+    pub fn correct(&self, mut row: Row) -> Row {
+        let origins = self.origins.get(Era::Corrected).iter().enumerate();
+        for (at, origin) in origins.filter(|_| self.origins.differs()) {
+            if let Origin::Computed(expr) = origin
+                && let Ok(value) = expr.eval(&row)
+            {
+                row[at] = value.into_owned();
+            }
+        }
+        row
     }
 
     pub fn key_of(&self, row: &[Value]) -> GroupKey {
@@ -250,10 +270,8 @@ mod tests {
         let column = |(name, ty): (char, _)| {
             (Field { name: name.into(), ty, is_required: false }, Origin::Field)
         };
-        let reader = RowReader::new(&Table {
-            columns: ('a'..).zip(types).map(column).collect(),
-            ..Table::default()
-        });
+        let table = Table { columns: ('a'..).zip(types).map(column).collect(), ..Table::default() };
+        let reader = RowReader::new([&table; 2], &Switch::Off);
         let values = r#"0|7|127|128|-3|1.5|2e1|12345678901234567890|null|true|"7"|" 7"|"é\n"|[1, {}]|{"a":1}|"2024-02-29 23:59:59.123""#;
         let (values, strays) =
             (Vec::from_iter(values.split('|')), Vec::from_iter("\"\\{}:, \t0.e".chars()));

@@ -45,7 +45,7 @@ impl Process for Rekeyed {
     }
 
     fn on_event(&mut self, key: &SmolStr, (_, changes): Self::In, out: &mut Out<'_, Upsert>) {
-        for Change { row, weight } in changes {
+        for Change { row, weight, .. } in changes {
             if weight > 0 {
                 self.rows.insert(key, row, |it, new| it >= new);
             } else {

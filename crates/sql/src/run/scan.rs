@@ -9,11 +9,12 @@ use tagline_stream::{
 
 use super::arrival::Arrival;
 use super::binary;
+use super::conversion::{Conversion, Era, Switch, convert_row};
 use super::flow::{Changes, Flow, replacement};
 use super::reader::RowReader;
 use super::rejects::{Rejected, Rejects};
 use crate::plan::{Node, Operator, Table};
-use crate::value::{Fault, GroupKey, PackedRow};
+use crate::value::{Fault, GroupKey, PackedRow, Row};
 
 /// In a query that runs in the client, a record with this header and no value ends its partition.
 pub(crate) const END_HEADER: &str = "tagline.end-of-input";
@@ -37,26 +38,36 @@ pub(super) struct Scans {
 }
 
 impl Scans {
-    pub fn new(job: &mut Job, root: &Node, can_end: bool, reads_schemas: bool) -> Self {
+    /// Takes a plan's root as it was, and as it is corrected.
+    pub fn new(
+        job: &mut Job,
+        [root, corrected]: [&Node; 2],
+        switch: &Switch,
+        can_end: bool,
+        reads_schemas: bool,
+    ) -> Self {
+        let converts = (root != corrected).then_some(switch);
         let mut copies = BTreeMap::<_, Vec<Flow>>::new();
         let has_windows = root.all().iter().any(|it| {
             matches!(it.operator, Operator::WindowAggregate(..) | Operator::AssignWindows { .. })
         });
         let is_batch = can_end && job.param(BATCH_PARAM, false);
         let timed_by_log = root.streams_timed_by_log();
-        for table in root.tables() {
+        for (table, corrected) in root.tables().zip(corrected.tables()) {
+            let reader = RowReader::new([table, corrected], switch);
             let is_timed_by_log = timed_by_log.contains(table.stream.as_str());
             let timing = Timing { is_batch, has_windows, is_timed_by_log, reads_schemas };
             let flows = copies.entry(table.stream.clone()).or_default();
             match flows.pop() {
                 Some(flow) => flows.extend(<[Flow; 2]>::from(flow.branch())),
-                None => flows.push(read(job, table, can_end, timing)),
+                None => flows.push(read(job, (table, reader), can_end, timing, converts.cloned())),
             }
         }
         let mut versions = BTreeMap::<_, Vec<VersionedTable<_, _>>>::new();
-        for table in root.versioned_tables() {
+        for (table, corrected) in root.versioned_tables().zip(corrected.versioned_tables()) {
+            let reader = RowReader::new([table, corrected], switch);
             let all = versions.entry(table.stream.clone()).or_default();
-            let source = TableSource::new(&table.stream, decoder(table, can_end, decode_upsert));
+            let source = TableSource::new(&table.stream, decoder(&reader, can_end, decode_upsert));
             let source = if reads_schemas {
                 source.with_schema_columns(binary::columns(table))
             } else {
@@ -135,15 +146,21 @@ impl Timing {
     }
 }
 
-fn read(job: &mut Job, table: &Table, can_end: bool, timing: Timing) -> Flow {
+fn read(
+    job: &mut Job,
+    (table, reader): (&Table, RowReader),
+    can_end: bool,
+    timing: Timing,
+    switch: Option<Switch>,
+) -> Flow {
     let is_timed_by_log = timing.is_timed_by_log;
     if table.primary_key.is_empty() {
-        let (names, reader) = (RowReader::new(table), RowReader::new(table));
+        let names = reader.clone();
         let decode: Decoder<_> = match is_timed_by_log {
             true => |reader, message| Ok((reader.read(message)?.0, message.logged)),
             false => RowReader::read,
         };
-        let source = Source::new(&table.stream, decoder(table, can_end, decode));
+        let source = Source::new(&table.stream, decoder(&reader, can_end, decode));
         let source = source.with_numbered_columns(
             move |name| names.column_of(name),
             move |fields, message| {
@@ -157,12 +174,13 @@ fn read(job: &mut Job, table: &Table, can_end: bool, timing: Timing) -> Flow {
         let arrival = Arrival { partition: message.partition.into(), logged: message.logged };
         decode_upsert(reader, message).map(|(upsert, time)| ((upsert, arrival), time))
     };
-    let source = Source::new(&table.stream, decoder(table, can_end, decode));
+    let source = Source::new(&table.stream, decoder(&reader, can_end, decode));
     let name = format!("rows of {}", table.stream);
     let keyed = job.read(timing.apply(source, table)).key_by(|((key, _), _)| key.clone());
     let changes = keyed.process(|state| {
         state.divide_by_key();
-        Latest(state.table(&name).on_demand())
+        let rows = state.table(&name).on_demand();
+        Latest { rows, reader, conversion: Conversion::new(state, &name, switch, false) }
     });
     Flow::Changes(changes.unordered())
 }
@@ -187,11 +205,11 @@ fn decode_upsert(reader: &RowReader, message: &Message<'_>) -> Result<(Upsert, T
 }
 
 fn decoder<T>(
-    table: &Table,
+    reader: &RowReader,
     can_end: bool,
     decode: Decoder<T>,
 ) -> impl Fn(&Message<'_>) -> Result<Decoded<T>, Fault> + use<T> {
-    let reader = RowReader::new(table);
+    let reader = reader.clone();
     move |message| {
         if can_end
             && message.value.is_none()
@@ -205,7 +223,11 @@ fn decoder<T>(
 
 /// Turns upserts and deletions into changes. A key's records may be in several partitions, and so come out of order.
 /// It therefore keeps the time at which each key's last was logged, even if that was a deletion.
-struct Latest(tagline_stream::Table<GroupKey, (Option<PackedRow>, Arrival)>);
+struct Latest {
+    rows: tagline_stream::Table<GroupKey, (Option<PackedRow>, Arrival)>,
+    reader: RowReader,
+    conversion: Conversion,
+}
 
 impl Process for Latest {
     type Key = GroupKey;
@@ -213,21 +235,44 @@ impl Process for Latest {
     type Out = Changes;
 
     fn prefetch(&mut self, key: &GroupKey, _: &Self::In) {
-        self.0.prefetch(key);
+        self.rows.prefetch(key);
     }
 
     fn on_event(
         &mut self,
         key: &GroupKey,
-        ((_, new), arrival): Self::In,
+        ((_, mut new), arrival): Self::In,
         out: &mut Out<'_, Changes>,
     ) {
-        let mut last = self.0.entry(key);
+        let mut last = self.rows.entry(key);
+        let era = self.conversion.era(key, || last.0.is_some());
+        if era == Era::Corrected {
+            // The task that read it may not have switched yet.
+            new = new.map(|it| PackedRow::new(&self.reader.correct(it.values().collect())));
+        }
         if arrival.replaces(last.1) {
             let [before, after] =
                 [&last.0, &new].map(|row| row.as_ref().map(|it| it.values().collect()));
             *last = (new, arrival);
-            replacement(before, after).into_iter().for_each(|changes| out.emit(changes));
+            replacement(before, after, era).into_iter().for_each(|changes| out.emit(changes));
         }
+        self.conversion.forget_unless(key, || last.0.is_some());
+    }
+
+    fn has_background_work(&mut self) -> bool {
+        self.conversion.is_under_way()
+    }
+
+    fn do_background_work(&mut self, out: &mut Out<'_, Changes>) {
+        let Some(key) = self.conversion.step(|| self.rows.keys()) else { return };
+        let former =
+            self.rows.get(&key).and_then(|it| Some(Row::from_iter(it.0.as_ref()?.values())));
+        self.conversion.forget_unless(&key, || former.is_some());
+        let Some(former) = former else { return };
+        let corrected = self.reader.correct(former.clone());
+        if corrected != former {
+            self.rows.entry(&key).0 = Some(PackedRow::new(&corrected));
+        }
+        out.emit(convert_row(former, corrected));
     }
 }

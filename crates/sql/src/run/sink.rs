@@ -8,6 +8,7 @@ use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
 
 use super::arrival::Arrival;
 use super::calculation::Calculation;
+use super::conversion::Era;
 use super::flow::{Change, Changes, Flow};
 use super::hidden_rows::HiddenRows;
 use super::input::{Input, by_key};
@@ -119,15 +120,17 @@ impl Upserter {
     fn encode(
         &mut self,
         key: Result<SmolStr, Fault>,
-        Change { mut row, weight }: Change,
+        Change { mut row, weight, era }: Change,
     ) -> impl Iterator<Item = Encoded> + use<> {
+        let is_new = era != Era::Converting || !self.calculation.eras_agree(&row);
         let encode = |row: &mut Row| {
             key.as_ref().map_err(Fault::clone).and_then(|_| self.encoder.value(row))
         };
-        let (json, rejected) = match (weight > 0).then(|| self.calculation.run(&mut row, encode)) {
-            Some(Ok(json)) => (json, None),
-            failed => (None, failed.and_then(Result::err)),
-        };
+        let (json, rejected) =
+            match (weight > 0).then(|| self.calculation.run(&mut row, era, encode)) {
+                Some(Ok(json)) => (json, None),
+                failed => (None, failed.and_then(Result::err).filter(|_| is_new)),
+            };
         key.ok().map(|key| Either::Left((key, json))).into_iter().chain(rejected.map(Either::Right))
     }
 }
@@ -166,7 +169,9 @@ impl Process for LastOfTurn {
             return self.upserter.encode(key, change).for_each(|it| out.emit(it));
         };
         if let Some(last) = self.pending.get_mut(&key) {
-            *last = (out.time(), change);
+            if change.era != Era::Converting {
+                *last = (out.time(), change);
+            }
             return;
         }
         // The entry is sure to be here only now, so it is taken into memory.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table, Time, Timers};
 
+use super::conversion::{Conversion, Era, Switch};
 use super::flow::{Change, ChangeMode, Changes};
 use super::input::{KeyedUpdate, Update};
 use super::pending::Pending;
@@ -15,10 +16,16 @@ pub(super) fn run(
     input: Keyed<GroupKey, KeyedUpdate>,
     mode: ChangeMode,
     (top, node): (TopN, &Node),
+    switch: Option<Switch>,
     name: &str,
 ) -> Stream<Changes> {
-    let rules =
-        Rules { top, width: node.width, mode, breaks_ties_by_values: node.breaks_ties_by_values() };
+    let rules = Rules {
+        top,
+        width: node.width,
+        mode,
+        breaks_ties_by_values: node.breaks_ties_by_values(),
+        era: Era::Current,
+    };
     if rules.top.limit == 1 && rules.top.closes.is_none() && !mode.takes_retractions {
         return input.process(|state| {
             state.divide_by_key();
@@ -26,6 +33,7 @@ pub(super) fn run(
                 rules,
                 partition_column: node.partition_column(),
                 rows: state.table(name).on_demand(),
+                conversion: Conversion::new(state, name, switch, mode.gives_upserts),
             }
         });
     }
@@ -35,6 +43,7 @@ pub(super) fn run(
             rows: state.sorted_lists(name),
             closings: rules.top.closes.map(|_| state.timers(&format!("{name} closings"))),
             pending: Pending::new(),
+            conversion: Conversion::new(state, name, switch, mode.gives_upserts),
             rules,
         }
     })
@@ -46,6 +55,8 @@ struct Rules {
     width: usize,
     mode: ChangeMode,
     breaks_ties_by_values: bool,
+    /// That of the last event's key. Only upserts are held back beyond their event, and their era is one for all keys.
+    era: Era,
 }
 
 impl Rules {
@@ -74,7 +85,13 @@ impl Rules {
         let mut row = row.unpack(self.width + 1);
         row.truncate(self.width - 1);
         row.push(if self.top.has_numbers { Value::Integer(place as i64 + 1) } else { Value::Null });
-        Change { row, weight }
+        Change { row, weight, era: self.era }
+    }
+
+    /// Emits the changes that convert a key's first rows.
+    fn convert(&self, rows: &[PackedRow], out: &mut Out<'_, Changes>) {
+        let convert = |(at, row)| Change::converting(self.change(row, at, 1).row);
+        out.emit(rows.iter().enumerate().map(convert).collect());
     }
 
     /// Emits the changes that turn the `old` first rows into the `new` ones.
@@ -107,6 +124,7 @@ struct First {
     /// With this, a row replaces any of its own partition. Rows that release 0.5.0 has stored or sent lack that column.
     partition_column: Option<usize>,
     rows: Table<GroupKey, PackedRow>,
+    conversion: Conversion,
 }
 
 impl Process for First {
@@ -119,6 +137,7 @@ impl Process for First {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
+        self.rules.era = self.conversion.era(key, || self.rows.get(key).is_some());
         let partition = |row: &PackedRow| row.values_from(self.partition_column?).next();
         update.for_each(|Change { row, .. }| {
             let follows = |old| partition(old).is_some_and(|it| Some(it) == partition(&row));
@@ -134,6 +153,17 @@ impl Process for First {
             self.rows.insert(key, row);
         });
     }
+
+    fn has_background_work(&mut self) -> bool {
+        self.conversion.is_under_way()
+    }
+
+    fn do_background_work(&mut self, out: &mut Out<'_, Changes>) {
+        if let Some(key) = self.conversion.step(|| self.rows.keys()) {
+            let row = self.rows.get(&key).expect("no key is ever removed");
+            self.rules.convert(std::slice::from_ref(&row), out);
+        }
+    }
 }
 
 struct Ranking {
@@ -144,6 +174,7 @@ struct Ranking {
     closings: Option<Timers<GroupKey>>,
     /// The time of each changed key's last event, and the first rows that the key had before.
     pending: Pending<GroupKey, (Time, Vec<PackedRow>)>,
+    conversion: Conversion,
 }
 
 impl Process for Ranking {
@@ -152,7 +183,8 @@ impl Process for Ranking {
     type Out = Changes;
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
-        let Self { rules, rows, closings, pending } = self;
+        let Self { rules, rows, closings, pending, conversion } = self;
+        rules.era = conversion.era(key, || !rows.first(key, 1).is_empty());
         let (limit, precedes) =
             (rules.top.limit, |old: &PackedRow, new: &PackedRow| rules.precedes(old, new));
         match (update, rules.top.closes.zip(closings.as_mut())) {
@@ -188,6 +220,7 @@ impl Process for Ranking {
                 }
             }
         }
+        conversion.forget_unless(key, || !rows.first(key, 1).is_empty());
         // Only such changes go straight to the sink's shuffle.
         let may_wait = rules.mode.gives_upserts && limit > 1;
         if !may_wait || pending.is_full() {
@@ -199,6 +232,19 @@ impl Process for Ranking {
         for (key, (time, old)) in self.pending.drain() {
             self.rules.emit(time, &old, &self.rows.first(&key, self.rules.top.limit), out);
         }
+    }
+
+    fn has_background_work(&mut self) -> bool {
+        self.conversion.is_under_way()
+    }
+
+    fn do_background_work(&mut self, out: &mut Out<'_, Changes>) {
+        let Some(key) = self.conversion.step(|| self.rows.keys()) else { return };
+        // What is held back goes first, or else a row that it has rejected would not be reported.
+        self.on_turn_end(out);
+        let rows = self.rows.first(&key, self.rules.top.limit);
+        self.conversion.forget_unless(&key, || !rows.is_empty());
+        self.rules.convert(&rows, out);
     }
 
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {

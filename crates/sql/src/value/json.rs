@@ -10,6 +10,7 @@ use tagline_batch::KeyFormat;
 use tagline_stream::JsonField;
 
 use super::{Fault, Type, Value, cast, decimal, time};
+use crate::names::is_same_name;
 
 const MAX_KEY_BYTES: usize = 1 << 20;
 
@@ -182,6 +183,23 @@ impl RowWriter {
             _ => self.write(row, out)?,
         }
         if out.len() <= MAX_KEY_BYTES { Ok(()) } else { Err("the key has over 1 MiB".into()) }
+    }
+
+    /// The row for which it writes this key, if that has no other columns. The fields may be spaced and ordered in any way.
+    pub fn read_key(&self, key: &str) -> Result<Vec<Value>, Fault> {
+        if let [(_, field, _)] = &self.columns[..]
+            && self.key_format != Some(KeyFormat::Json)
+        {
+            return Ok(vec![cast::parse(key, field.ty)?]);
+        }
+        let (mut given, mut row) = (Vec::new(), vec![Value::Null; self.columns.len()]);
+        for_each_field(key, |name, json| given.push((name.to_owned(), json)))?;
+        for (at, field, _) in &self.columns {
+            let named = given.iter().filter(|it| is_same_name(&it.0, &field.name));
+            let found = named.max_by_key(|it| it.0 == field.name);
+            row[*at] = field.read(found.ok_or_else(|| format!("{} is missing", field.name))?.1)?;
+        }
+        Ok(row)
     }
 }
 

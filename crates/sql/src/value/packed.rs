@@ -245,6 +245,10 @@ impl<'de> Deserialize<'de> for PackedRow {
 pub(crate) struct GroupKey(pub PackedRow);
 
 impl GroupKey {
+    pub fn has_null(&self) -> bool {
+        self.0.values().any(|it| it.is_null())
+    }
+
     #[inline]
     pub fn new(values: &[Value]) -> Self {
         Self(PackedRow::new(values))

@@ -47,7 +47,11 @@ pub fn job(sql: &str) -> Rehearsal {
 
 /// The same with next to no memory, so that its events wait for their state after a crash.
 pub fn cramped_job(sql: &str) -> Rehearsal {
-    job(sql).with_memory(Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7))
+    cramped(job(sql))
+}
+
+pub fn cramped(job: Rehearsal) -> Rehearsal {
+    job.with_memory(Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7))
 }
 
 /// Logs a tick at this time, as a cluster does every second.

@@ -2,6 +2,7 @@
 
 mod chains;
 mod changes;
+mod conversion;
 mod deduplication;
 mod expressions;
 mod flink;

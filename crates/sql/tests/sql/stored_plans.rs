@@ -1,13 +1,17 @@
 //! Jobs whose plans are of earlier versions.
 
 use serde_json::json;
-use tagline_sql::{Action, PLAN_PARAM, SQL, Session, keeps_former_results};
+use tagline_sql::{Action, FormerResults, PLAN_PARAM, SQL, Session};
 use tagline_stream::{JobSpec, Rehearsal};
 
 use crate::harness::{contents, spec};
 
+fn keeps_former_results(plan: &str) -> bool {
+    FormerResults::of(plan, false).is_some()
+}
+
 /// The job of release 0.5.0 for a query, with its plan marked as one of this version.
-fn old_spec(sql: &str, version: &str) -> JobSpec {
+pub fn old_spec(sql: &str, version: &str) -> JobSpec {
     let actions = Session::of_earlier_releases()[0].prepare(sql).unwrap();
     let [Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
     let mut spec = JobSpec { partitions: Some(1), ..insert.spec.clone() };
@@ -40,7 +44,7 @@ fn a_job_of_format_21_is_resumed_and_corrected_unless_its_state_depends_on_a_fau
             assert_eq!(new.plan_for(21).map(String::as_str), expected, "{sql}");
         }
 
-        let mut job = Rehearsal::with(SQL, &old).unwrap();
+        let mut job = Rehearsal::in_format(21, &[], SQL, &old).unwrap();
         let w = format!("5{:037}", 0);
         let row = json!({"k": 1, "s": "2027-1-3\n", "a": 250, "w": w, "d": "2027-01-03", "ms": 1_798_761_600});
         job.send("t", "", &row);
@@ -59,7 +63,7 @@ fn an_old_jobs_upserts_are_corrected_whatever_they_replace() {
 }
 
 #[test]
-fn an_old_job_computes_what_it_may_retract_as_it_always_has() {
+fn an_old_job_computes_what_it_may_retract_as_it_always_has_until_the_upgrade_is_finished() {
     let sql = |key| {
         format!(
             "CREATE TABLE t (k INT {key}, p DECIMAL(38, 18)); CREATE TABLE r (k INT PRIMARY KEY, n DECIMAL(9, 2));
@@ -67,11 +71,16 @@ fn an_old_job_computes_what_it_may_retract_as_it_always_has() {
         )
     };
     for (version, sum) in [("2.", "404.00"), ("1.", "4.00")] {
-        let mut job = Rehearsal::with(SQL, &old_spec(&sql("PRIMARY KEY"), version)).unwrap();
+        let spec = old_spec(&sql("PRIMARY KEY"), version);
+        let mut job = Rehearsal::in_format(21, &[], SQL, &spec).unwrap();
         for p in [2, 20] {
             job.send("t", "", &json!({"k": p, "p": p}));
         }
-        assert_eq!(contents(job.take_records("r")), [format!(r#"{{"k":1,"n":{sum}}}"#)]);
+        let mut records = job.take_records("r");
+        assert_eq!(contents(records.clone()), [format!(r#"{{"k":1,"n":{sum}}}"#)]);
+        job.raise_format();
+        records.extend(job.take_records("r"));
+        assert_eq!(contents(records), [r#"{"k":1,"n":404.00}"#]);
     }
 }
 

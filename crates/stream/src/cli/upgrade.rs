@@ -15,6 +15,7 @@ use super::outputs::{Command, OutputClaim};
 use super::start::parameter;
 use crate::{Definition, Rollout};
 
+const WAIT: &str = "10m";
 const POLL: Duration = Duration::from_millis(100);
 /// Workers that were started just before the command may not have joined yet.
 const WORKER_PATIENCE: Duration = Duration::from_secs(10);
@@ -49,11 +50,24 @@ pub struct RolloutArgs {
     /// The job's name
     name: String,
     /// How long to wait for its tasks to be replaced
-    #[arg(long, value_name = "TIME", default_value = "10m")]
+    #[arg(long, value_name = "TIME", default_value = WAIT)]
     wait: humantime::Duration,
 }
 
 impl UpgradeArgs {
+    /// The arguments that only set one of a job's parameters.
+    #[doc(hidden)]
+    pub fn setting(job: &str, name: &str, value: &str) -> Self {
+        Self {
+            job: RolloutArgs { name: job.into(), wait: WAIT.parse().expect("it is a time") },
+            to: None,
+            params: vec![(name.into(), value.into())],
+            check: false,
+            skip_disk_check: false,
+            take_over: Vec::new(),
+        }
+    }
+
     /// Has the job go on with code from `definitions`, and gives a line that says so.
     pub async fn upgrade(
         self,

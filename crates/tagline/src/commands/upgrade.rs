@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use futures::future::join_all;
 use serde::Serialize;
+use tagline_log::format::FORMAT;
 use tagline_log::{Query, ShardId};
 use tagline_metadata::status::{Role, Status};
 use tagline_metadata::{Admin, Edit};
-use tagline_sql::{PLAN_PARAM, SQL, keeps_former_results};
-use tagline_stream::Definition;
+use tagline_sql::{CONVERT_PARAM, FormerResults, PLAN_PARAM, SQL};
+use tagline_stream::cli::UpgradeArgs;
+use tagline_stream::{Definition, Params};
 
 use super::worker::JOBS;
 use crate::output::{self, line, list, table};
@@ -27,6 +29,11 @@ pub enum Action {
     Status,
     /// Switch to the format of the release that all processes run. Older releases then cannot run here
     Finish,
+    /// Convert a SQL job that `finish` has left with former results. Rows that it counted under a wrong key stay there
+    Convert {
+        /// The job's name
+        job: String,
+    },
 }
 
 #[derive(Serialize)]
@@ -40,13 +47,21 @@ struct Progress {
     jobs_behind: Vec<String>,
     /// The SQL jobs whose state depends on results that have since been corrected.
     jobs_with_former_results: Vec<String>,
+    /// What to do about each of those.
+    #[serde(skip)]
+    advice: Vec<String>,
 }
 
 pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
     let admin = cluster.connect().await?;
     let mut progress = Progress::ask(&admin).await?;
-    if matches!(action, Action::Finish) {
-        progress = finish(&admin, progress.target()).await?;
+    match action {
+        Action::Status => {}
+        Action::Finish => progress = finish(&admin, progress.target()).await?,
+        Action::Convert { job } => {
+            convert(&admin, &job).await?;
+            progress = Progress::ask(&admin).await?;
+        }
     }
     Ok(if json { output::json(&progress) } else { progress.print() }?)
 }
@@ -54,6 +69,44 @@ pub async fn run(Args { cluster, json, action }: Args) -> anyhow::Result<()> {
 /// What is left to do, if an upgrade has been begun.
 pub fn next_steps(status: &Status) -> Vec<String> {
     Progress::of(status).next_steps()
+}
+
+/// What the operator should know if the SQL job with these parameters keeps results that have since been corrected.
+pub fn advice_on_former_results(name: &str, params: &Params, format: u32) -> Option<String> {
+    let remedy = match former_results(params)? {
+        FormerResults::UntilUpgradeFinish if format >= FORMAT => return None,
+        FormerResults::UntilUpgradeFinish => "`tagline upgrade finish` converts it".into(),
+        FormerResults::UntilAsked => format!(
+            "They are in its keys. Once the upgrade is finished, `tagline upgrade convert {name}` corrects them from then on"
+        ),
+        FormerResults::WithoutSchemas => {
+            "If its input has Connect's schemas, start its query as a new job once the upgrade is finished".into()
+        }
+    };
+    Some(format!(
+        "job {name} keeps some results of the release that started it, which docs/sql.md lists. {remedy}"
+    ))
+}
+
+fn former_results(params: &Params) -> Option<FormerResults> {
+    FormerResults::of(params.get(PLAN_PARAM)?, params.contains_key(CONVERT_PARAM))
+}
+
+/// Returns once all of the job's tasks run with the parameter. It does nothing to a job that has no need of it.
+async fn convert(admin: &Admin, name: &str) -> anyhow::Result<()> {
+    let catalog = admin.confirmed_catalog().await?;
+    let Some(release) = catalog.job(name).map(|it| &it.plan.release) else {
+        return Err(admin.job_not_found(name).await.into());
+    };
+    ensure!(release.code.kind == SQL.kind(), "{name} is no SQL job; use `tagline job upgrade`");
+    ensure!(
+        catalog.format() >= FORMAT,
+        "no earlier release can run a converted job; first run `tagline upgrade finish`"
+    );
+    if former_results(&release.params) == Some(FormerResults::UntilAsked) {
+        UpgradeArgs::setting(name, CONVERT_PARAM, "true").upgrade(admin, JOBS).await?;
+    }
+    Ok(())
 }
 
 /// Returns once every shard has switched. Each does so before its next entry, even if this is interrupted.
@@ -94,16 +147,18 @@ impl Progress {
             .jobs
             .iter()
             .filter(|it| Definition::is_superseded(&usable, &it.kind, it.version));
-        let former = status.jobs.iter().filter(|job| {
-            job.kind == SQL.kind()
-                && job.params.get(PLAN_PARAM).is_some_and(|it| keeps_former_results(it))
+        let sql_jobs = status.jobs.iter().filter(|job| job.kind == SQL.kind());
+        let former = sql_jobs.filter_map(|job| {
+            Some((job.name.clone(), advice_on_former_results(&job.name, &job.params, format)?))
         });
+        let (jobs_with_former_results, advice) = former.unzip();
         Self {
             format,
             processes,
             shards_behind: behind.map(|shard| shard.id).collect(),
             jobs_behind: jobs_behind.map(|job| job.name.clone()).collect(),
-            jobs_with_former_results: former.map(|job| job.name.clone()).collect(),
+            jobs_with_former_results,
+            advice,
         }
     }
 
@@ -144,12 +199,9 @@ impl Progress {
         if !self.shards_behind.is_empty() {
             line(format_args!("\nshards {} have yet to switch", list(&self.shards_behind)))?;
         }
-        for name in &self.jobs_with_former_results {
-            line(format_args!(
-                "\njob {name} keeps some results of the release that started it, which docs/sql.md \
-                 lists. For the corrected ones, start its query as a new job once the upgrade is finished"
-            ))?;
-        }
-        self.next_steps().iter().try_for_each(|step| line(format_args!("\n{step}")))
+        self.advice
+            .iter()
+            .chain(&self.next_steps())
+            .try_for_each(|step| line(format_args!("\n{step}")))
     }
 }

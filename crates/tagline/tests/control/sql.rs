@@ -214,7 +214,7 @@ fn a_job_takes_a_stream_from_its_producers_only_if_it_is_told_to() {
 }
 
 #[test]
-fn finishing_an_upgrade_names_the_jobs_that_keep_former_results() {
+fn finishing_an_upgrade_names_the_jobs_that_keep_former_results_until_they_are_converted() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
     for (name, select) in [("kept", "SELECT DISTINCT"), ("corrected", "SELECT")] {
         let sql = format!(
@@ -228,4 +228,9 @@ fn finishing_an_upgrade_names_the_jobs_that_keep_former_results() {
     }
     let said = cluster.cli().run(&["upgrade", "finish"]).unwrap();
     assert!(said.contains("job kept keeps") && !said.contains("job corrected"), "{said}");
+    assert!(said.contains("`tagline upgrade convert kept`"), "{said}");
+    for name in ["kept", "kept", "corrected"] {
+        let said = cluster.cli().run(&["upgrade", "convert", name]).unwrap();
+        assert!(!said.contains("keeps"), "{said}");
+    }
 }

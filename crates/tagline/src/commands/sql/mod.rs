@@ -13,10 +13,11 @@ use anyhow::{Context, ensure};
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Rejection};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
-use tagline_sql::{Action, Insert, PLAN_PARAM, QUERY_PARAM, SQL, Session, keeps_former_results};
+use tagline_sql::{Action, Insert, PLAN_PARAM, QUERY_PARAM, SQL, Session};
 use tagline_stream::cli::StartArgs;
 use tokio::sync::OnceCell;
 
+use super::upgrade::advice_on_former_results;
 use crate::output::{line, until_closed};
 
 #[derive(clap::Args)]
@@ -194,10 +195,10 @@ async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
     let catalog = admin.catalog().await?;
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
     let args = start_args(&insert, &catalog)?;
-    if keeps_former_results(plan_to_run(&insert, &catalog)?) {
-        print_to_stderr(format_args!(
-            "warning: this job keeps some results of the release that started it; docs/sql.md lists them"
-        ));
+    let name = insert.spec.name.as_deref().unwrap_or_default();
+    let advice = |job| advice_on_former_results(name, job, catalog.format());
+    if let Some(advice) = catalog.job(name).and_then(|it| advice(&it.plan.release.params)) {
+        print_to_stderr(format_args!("warning: {advice}"));
     }
     if let Some(edit) = compaction::edit_for(&insert, &args, admin, &catalog).await?
         && let Err(error) = admin.edit(edit).await
