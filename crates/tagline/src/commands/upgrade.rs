@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use futures::future::join_all;
 use serde::Serialize;
-use tagline_log::format::FORMAT;
 use tagline_log::{Query, ShardId};
 use tagline_metadata::status::{Role, Status};
 use tagline_metadata::{Admin, Edit};
@@ -17,6 +16,8 @@ use tagline_stream::{Definition, Params};
 use super::worker::JOBS;
 use crate::output::{self, line, list, table};
 
+/// The format from which on SQL jobs are converted.
+const CONVERSION_FORMAT: u32 = 22;
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 /// How long the shards are given to switch.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -74,7 +75,7 @@ pub fn next_steps(status: &Status) -> Vec<String> {
 /// What the operator should know if the SQL job with these parameters keeps results that have since been corrected.
 pub fn advice_on_former_results(name: &str, params: &Params, format: u32) -> Option<String> {
     let remedy = match former_results(params)? {
-        FormerResults::UntilUpgradeFinish if format >= FORMAT => return None,
+        FormerResults::UntilUpgradeFinish if format >= CONVERSION_FORMAT => return None,
         FormerResults::UntilUpgradeFinish => "`tagline upgrade finish` converts it".into(),
         FormerResults::UntilAsked => format!(
             "They are in its keys. Once the upgrade is finished, `tagline upgrade convert {name}` corrects them from then on"
@@ -100,7 +101,7 @@ async fn convert(admin: &Admin, name: &str) -> anyhow::Result<()> {
     };
     ensure!(release.code.kind == SQL.kind(), "{name} is no SQL job; use `tagline job upgrade`");
     ensure!(
-        catalog.format() >= FORMAT,
+        catalog.format() >= CONVERSION_FORMAT,
         "no earlier release can run a converted job; first run `tagline upgrade finish`"
     );
     if former_results(&release.params) == Some(FormerResults::UntilAsked) {
