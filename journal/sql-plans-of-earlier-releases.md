@@ -44,7 +44,7 @@ That also lets the jobs that were corrected on reading write their idle keys aga
 An outer row whose key has a null is not kept at all, and its retraction must still take the right functions. Its sender therefore adds a value to the key of a corrected row. Sending the conversion as one event under a third key would have let it overtake its row.
 The price is that such a row's result can be absent or double for a moment, as when any row changes its key.
 
-**Costs.** A task fetches the converting operator's state from the log once, and computes each row up to four times. Neither was timed. A new job pays a branch for each event and step.
+**Costs.** A task fetches the converting operator's state from the log once, and computes each row up to four times. The marks are not loaded on demand, so every later takeover reads them. None of that was timed. A new job pays a branch for each event and step.
 
 **Checks.** `tests/sql/conversion.rs` compares old jobs with new ones on the same input, through crashes, rescales, state that is only in the log, and workers that are late to hear of the format.
 The case `old-sql-jobs-are-converted-at-the-upgrade` does so with the real releases 0.4.0 and 0.5.0, and goes back to 0.5.0 on the way.

@@ -11,11 +11,20 @@
 | option | verdict |
 | --- | --- |
 | Order by position in the log | It is right within a shard. But stamps that are ahead of the clocks only count records, so for that hour the busiest shard's rows would beat all others, where logged times are right. A reader can also push one shard's stamps ahead. |
+| Order by position only against rows from before a setback, which shows as a stamp ahead of its logged time | A cold start and a reader also put stamps ahead, and each shard's stamps stop at a slightly different time. So one shard would win in ordinary operation. |
+| Keep each partition's times from falling | The rows after the setback would keep the wrong time, and beat other partitions' for that hour. |
 | Replace a row if either its position or its time is less | That is no order, so the result would depend on which row reaches the task first. |
 | **A row replaces any of its own partition** | Chosen. It is never worse than before, and is the rule that upserts have. |
 
-**Fix.** `sql/src/plan/ties.rs` adds the partition to the rows when the job is built. A row without it is compared as before, and release 0.5.0 ignores it, so running jobs gain the fix and need no new plan.
+**Fix.** `sql/src/plan/places.rs` adds the partition and the offset to the rows when the job is built. A row without them is compared as before, and release 0.5.0 ignores them, so running jobs gain the fix and need no new plan.
 
-**What remains.** A key whose rows are in several partitions, a top-N of more than one row, rows that come from a join, and a stream that the query reads twice. A full cure needs each slice to say how often its shard's clock was set back, which no format has.
+- **Several rows** need a total order, which "later in its partition, or else later in time" is not. So a row that has a later time than a later row of its partition takes that row's time, in the hidden column by which it is sorted (`run/places.rs`).
+  That costs a look at the first row, and a pass over the key's list only if the new row is not the latest.
+- **Behind a join,** rows come out of their partition's order, which is why the offset is needed too, and each new row takes a pass over the list. A join's stored rows cannot gain columns, so only new plans get this.
+- **A stream that is read twice** has one reader, which adds the columns. The other scans cut them off.
 
-**Tests.** `the_last_row_by_proctime_is_a_partitions_last_although_the_clocks_were_set_back` failed before. The test beside it is expected to fail.
+**What remains.** A key whose rows are in several partitions. Rows that can be retracted, as those of an outer join, since a retraction must find its row unchanged. An `ORDER BY` with a second column, which would decide among all rows that took one time.
+No job can cure the first: a row from an hour ahead in one partition and a later one in another look just like a punctual row and one that is read an hour late.
+A full cure needs the log to say at which stamps a shard's clock was set back and by how much, and state that is sorted again then.
+
+**Tests.** The four tests of a partition's order in `sql/tests/sql/ties.rs` failed before. The last test there is expected to fail.

@@ -131,6 +131,15 @@ impl Expr {
         }
     }
 
+    /// Makes it the same over a row into which these columns have been inserted.
+    pub fn skip_columns(&mut self, inserted: std::ops::Range<usize>) {
+        match self {
+            Self::Column(at) if *at >= inserted.start => *at += inserted.len(),
+            Self::Call(_, args) => args.iter_mut().for_each(|it| it.skip_columns(inserted.clone())),
+            _ => {}
+        }
+    }
+
     /// The conditions that must all hold for it to hold.
     pub fn conjuncts(self) -> Vec<Self> {
         match self {

@@ -7,6 +7,7 @@ mod explain;
 mod first_rows;
 mod former;
 mod partitions;
+mod places;
 mod prune;
 mod stored;
 mod table;

@@ -20,6 +20,7 @@ mod kept_rows;
 mod large_sum;
 mod lookup_key;
 mod pending;
+mod places;
 mod reader;
 mod rejects;
 mod rekey;
@@ -102,7 +103,7 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
         if plan.upserts_records() || plan.rekeys_in_order {
             root.append_arrival(&mut 0);
         }
-        root.append_partitions();
+        root.append_places(version.unwrap_or_default());
         root
     });
     let scans = Scans::new(job, roots.each_ref(), &switch, can_end, reads_schemas);

@@ -32,7 +32,9 @@ type Decoder<T> = fn(&RowReader, &Message<'_>) -> Result<(T, Time), Fault>;
 pub(super) struct Scans {
     /// A copy of each stream for each of its scans.
     copies: BTreeMap<String, Vec<Flow>>,
-    /// The same for each of its lookups.
+    /// How many columns the rows of those have.
+    widths: BTreeMap<String, usize>,
+    /// A copy for each of its lookups.
     versions: BTreeMap<String, Vec<VersionedTable<GroupKey, PackedRow>>>,
     operators: usize,
 }
@@ -47,13 +49,18 @@ impl Scans {
         reads_schemas: bool,
     ) -> Self {
         let converts = (root != corrected).then_some(switch);
-        let mut copies = BTreeMap::<_, Vec<Flow>>::new();
+        let (mut copies, mut widths) = (BTreeMap::<_, Vec<Flow>>::new(), BTreeMap::new());
         let has_windows = root.all().iter().any(|it| {
             matches!(it.operator, Operator::WindowAggregate(..) | Operator::AssignWindows { .. })
         });
         let is_batch = can_end && job.param(BATCH_PARAM, false);
         let timed_by_log = root.streams_timed_by_log();
-        for (table, corrected) in root.tables().zip(corrected.tables()) {
+        let tables = Vec::from_iter(root.tables().zip(corrected.tables()));
+        for (scanned, _) in &tables {
+            // Only some of a stream's scans may have their rows' places.
+            let alike = tables.iter().filter(|it| it.0.stream == scanned.stream);
+            let &(table, corrected) = alike.max_by_key(|it| it.0.columns.len()).expect("it is one");
+            widths.insert(table.stream.clone(), table.columns.len());
             let reader = RowReader::new([table, corrected], switch);
             let is_timed_by_log = timed_by_log.contains(table.stream.as_str());
             let timing = Timing { is_batch, has_windows, is_timed_by_log, reads_schemas };
@@ -80,7 +87,7 @@ impl Scans {
                 )),
             }
         }
-        Self { copies, versions, operators: 0 }
+        Self { copies, widths, versions, operators: 0 }
     }
 
     pub fn take_versions(&mut self, table: &Table) -> VersionedTable<GroupKey, PackedRow> {
@@ -89,8 +96,15 @@ impl Scans {
 
     /// A table's rows. Those that are late go to `late`, if that is given.
     pub fn take(&mut self, table: &Table, late: Option<&Rejects>) -> Flow {
-        let flow =
+        let mut flow =
             self.copies.get_mut(&table.stream).and_then(Vec::pop).expect("each scan has a copy");
+        let width = table.columns.len();
+        if width < self.widths[&table.stream] {
+            flow = Flow::Rows(flow.into_rows().map(move |mut row| {
+                row.truncate(width);
+                row
+            }));
+        }
         match (flow, late) {
             (Flow::Rows(rows), Some(rejects)) => {
                 let (on_time, late) = rows.split_late();

@@ -9,6 +9,7 @@ use super::conversion::{Conversion, Era, Switch};
 use super::flow::{Change, ChangeMode, Changes};
 use super::input::{KeyedUpdate, Update};
 use super::pending::Pending;
+use super::places::Places;
 use crate::plan::{Node, SortKey, TopN};
 use crate::value::{GroupKey, PackedRow, Value};
 
@@ -20,6 +21,7 @@ pub(super) fn run(
     name: &str,
 ) -> Stream<Changes> {
     let rules = Rules {
+        places: Places::of(&top, node),
         top,
         width: node.width,
         mode,
@@ -31,7 +33,6 @@ pub(super) fn run(
             state.divide_by_key();
             First {
                 rules,
-                partition_column: node.partition_column(),
                 rows: state.table(name).on_demand(),
                 conversion: Conversion::new(state, name, switch, mode.gives_upserts),
             }
@@ -55,6 +56,7 @@ struct Rules {
     width: usize,
     mode: ChangeMode,
     breaks_ties_by_values: bool,
+    places: Option<Places>,
     /// That of the last event's key. Only upserts are held back beyond their event, and their era is one for all keys.
     era: Era,
 }
@@ -74,7 +76,8 @@ impl Rules {
     }
 
     fn precedes(&self, old: &PackedRow, new: &PackedRow) -> bool {
-        match self.compare(old, new) {
+        let by_places = || self.places.map_or(Ordering::Equal, |it| it.break_tie(old, new));
+        match self.compare(old, new).then_with(by_places) {
             Ordering::Equal if self.breaks_ties_by_values => old <= new,
             Ordering::Equal => !self.top.is_newest_first,
             unequal => unequal.is_lt(),
@@ -121,8 +124,6 @@ impl Rules {
 /// Keeps one row for each key, of rows that only grow.
 struct First {
     rules: Rules,
-    /// With this, a row replaces any of its own partition. Rows that release 0.5.0 has stored or sent lack that column.
-    partition_column: Option<usize>,
     rows: Table<GroupKey, PackedRow>,
     conversion: Conversion,
 }
@@ -138,11 +139,13 @@ impl Process for First {
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
         self.rules.era = self.conversion.era(key, || self.rows.get(key).is_some());
-        let partition = |row: &PackedRow| row.values_from(self.partition_column?).next();
         update.for_each(|Change { row, .. }| {
-            let follows = |old| partition(old).is_some_and(|it| Some(it) == partition(&row));
+            let stays = |old| match self.rules.places.and_then(|it| it.compare_offsets(old, &row)) {
+                Some(order) if order.is_ne() => order.is_gt(),
+                _ => self.rules.precedes(old, &row),
+            };
             match self.rows.get(key).as_deref() {
-                Some(old) if self.rules.precedes(old, &row) && !follows(old) => return,
+                Some(old) if stays(old) => return,
                 old => self.rules.emit(
                     out.time(),
                     old.map_or(&[], std::slice::from_ref),
@@ -182,11 +185,18 @@ impl Process for Ranking {
     type In = KeyedUpdate;
     type Out = Changes;
 
-    fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
+    fn on_event(&mut self, key: &GroupKey, (_, mut update): Self::In, out: &mut Out<'_, Changes>) {
         let Self { rules, rows, closings, pending, conversion } = self;
         rules.era = conversion.era(key, || !rows.first(key, 1).is_empty());
         let (limit, precedes) =
             (rules.top.limit, |old: &PackedRow, new: &PackedRow| rules.precedes(old, new));
+        if let (Some(places), Update::Insert(row)) = (rules.places, &mut update)
+            && let Some(mut old) = places.admit((rows, key), row, precedes)
+            && closings.is_none()
+        {
+            old.truncate(limit);
+            note_change(pending, key, out.time(), || old);
+        }
         match (update, rules.top.closes.zip(closings.as_mut())) {
             (Update::Insert(row), Some(((at, delay_ms), closings))) => {
                 rows.insert_among_first(key, limit, row, precedes);

@@ -216,7 +216,7 @@ fn a_job_takes_a_stream_from_its_producers_only_if_it_is_told_to() {
 #[test]
 fn finishing_an_upgrade_names_the_jobs_that_keep_former_results_until_they_are_converted() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
-    for (name, select) in [("kept", "SELECT DISTINCT"), ("corrected", "SELECT")] {
+    let [kept, _] = [("kept", "SELECT DISTINCT"), ("corrected", "SELECT")].map(|(name, select)| {
         let sql = format!(
             "CREATE TABLE a (s STRING); CREATE TABLE {name} (s STRING); INSERT INTO {name} {select} REGEXP_EXTRACT(s, '.$') FROM a"
         );
@@ -225,7 +225,8 @@ fn finishing_an_upgrade_names_the_jobs_that_keep_former_results_until_they_are_c
         let plan = format!("plan=2{}", &insert.spec.params[tagline_sql::PLAN_PARAM][1..]);
         cluster.cli().run(&["job", "start", "sql", "--name", name, "--param", &plan]).unwrap();
         cluster.cli().run(&["sql", "-e", &sql]).unwrap();
-    }
+        sql
+    });
     let said = cluster.cli().run(&["upgrade", "finish"]).unwrap();
     assert!(said.contains("job kept keeps") && !said.contains("job corrected"), "{said}");
     assert!(said.contains("`tagline upgrade convert kept`"), "{said}");
@@ -233,4 +234,8 @@ fn finishing_an_upgrade_names_the_jobs_that_keep_former_results_until_they_are_c
         let said = cluster.cli().run(&["upgrade", "convert", name]).unwrap();
         assert!(!said.contains("keeps"), "{said}");
     }
+    cluster.cli().run(&["job", "stop", "kept"]).unwrap();
+    cluster.cli().run(&["sql", "-e", &kept]).unwrap();
+    let said = cluster.cli().run(&["upgrade", "status"]).unwrap();
+    assert!(!said.contains("keeps"), "{said}");
 }
