@@ -59,7 +59,8 @@ pub(crate) enum Value<'a> {
     Unsigned(u64),
     Float(f32),
     Double(f64),
-    Text(&'a str),
+    /// It is checked to be UTF-8 only when it is used.
+    Text(&'a [u8]),
     /// A Protobuf enum's name and number.
     Symbol(&'a str, i32),
     Bytes(&'a [u8]),

@@ -33,7 +33,7 @@ pub(crate) fn field<'a>(
 ) -> Result<Field<'a>> {
     const WHOLE_LIMIT: u64 = 10_u64.pow(18);
     Ok(match simplify(value, reading)? {
-        Value::Text(text) if !needs_escapes(text) => Field::Text(text),
+        Value::Text(bytes) if let Some(text) = plain(bytes) => Field::Text(text),
         Value::Signed(number) if (number as u64) < WHOLE_LIMIT => Field::Whole(number as u64),
         Value::Unsigned(number) if number < WHOLE_LIMIT => Field::Whole(number),
         Value::Null => Field::Json("null"),
@@ -43,9 +43,24 @@ pub(crate) fn field<'a>(
     })
 }
 
-#[inline]
-fn needs_escapes(text: &str) -> bool {
-    text.bytes().fold(false, |any, byte| any | (byte < 0x20) | (byte == b'"') | (byte == b'\\'))
+/// The text, if it is UTF-8 and needs no escapes.
+#[inline(always)]
+fn plain(bytes: &[u8]) -> Option<&str> {
+    const ONES: u64 = u64::MAX / 0xff;
+    let below = |word: u64, limit: u8| word.wrapping_sub(ONES * u64::from(limit)) & !word;
+    let equal = |word: u64, byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
+    let flags = |word: &[u8; 8]| {
+        let word = u64::from_le_bytes(*word);
+        below(word, 0x20) | equal(word, b'"') | equal(word, b'\\')
+    };
+    let is_plain = match bytes.last_chunk() {
+        Some(last) => {
+            let words = bytes.as_chunks().0.iter();
+            words.fold(flags(last), |all, word| all | flags(word)) & (ONES * 0x80) == 0
+        }
+        None => !bytes.iter().any(|byte| matches!(byte, ..0x20 | b'"' | b'\\')),
+    };
+    str::from_utf8(bytes).ok().filter(|_| is_plain)
 }
 
 #[inline(never)]
@@ -65,7 +80,7 @@ fn in_arena<'a>(
 fn simplify(value: Value<'_>, reading: Reading) -> Result<Value<'_>> {
     Ok(match (value, reading) {
         (Value::Symbol(_, number), Reading::Number) => Value::Signed(number.into()),
-        (Value::Symbol(name, _), _) => Value::Text(name),
+        (Value::Symbol(name, _), _) => Value::Text(name.as_bytes()),
         (Value::Time(time), Reading::Number) => Value::Signed(time.count),
         (Value::Time(Time { unit, count, .. }), Reading::Milliseconds) => {
             Value::Signed(match unit {
@@ -97,7 +112,8 @@ pub(crate) fn write<'a>(
         Value::Double(it) if it.is_finite() => put(it, out),
         Value::Float(it) => put(name_of_non_finite(it.into()), out),
         Value::Double(it) => put(name_of_non_finite(it), out),
-        Value::Text(it) | Value::Symbol(it, _) => put(it, out),
+        Value::Text(it) => put(text(it)?, out),
+        Value::Symbol(it, _) => put(it, out),
         Value::Bytes(it) if reading == Reading::Bytes => put(plain_text::hex(it), out),
         Value::Bytes(it) => put(STANDARD.encode(it), out),
         Value::Uuid(it) => {

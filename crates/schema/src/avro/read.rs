@@ -51,7 +51,19 @@ impl Layout for Avro {
                         Some(pick) => Key::Picked(pick),
                         None => Key::Name(name),
                     };
-                    visit(key, self.take(*ty, &mut input, depth, pass)?)?;
+                    // The usual types get their own copies of `visit`, in which the kind of value is known.
+                    match self.branch(*ty, &mut input)? {
+                        (_, Type::Long) => visit(key, Value::Signed(take_long(&mut input)?)),
+                        (_, Type::Bytes(None, Content::Text)) => {
+                            visit(key, Value::Text(take_bytes(None, &mut input)?))
+                        }
+                        (ty, _) => {
+                            let mut rest = input;
+                            let value = self.take(ty, &mut rest, depth, pass)?;
+                            input = rest;
+                            visit(key, value)
+                        }
+                    }?;
                 }
             }
             container @ (&Type::Array(ty) | &Type::Map(ty)) => {
@@ -82,7 +94,7 @@ impl Avro {
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn take<'a>(
         &'a self,
         ty: TypeId,
@@ -107,7 +119,7 @@ impl Avro {
             Type::Float => Value::Float(f32::from_le_bytes(take_array(input)?)),
             Type::Double => Value::Double(f64::from_le_bytes(take_array(input)?)),
             Type::Bytes(size, content) => match (take_bytes(size, input)?, content) {
-                (bytes, Content::Text) => Value::Text(text(bytes)?),
+                (bytes, Content::Text) => Value::Text(bytes),
                 (bytes, Content::Opaque) => Value::Bytes(bytes),
                 (bytes, Content::Uuid) => Value::Uuid(bytes),
                 (bytes, Content::Decimal(scale)) => Value::Decimal(bytes, scale as i64),
@@ -115,7 +127,7 @@ impl Avro {
                     Value::Decimal(take_bytes(None, &mut bytes)?, take_long(&mut bytes)?)
                 }
             },
-            Type::Enum(ref symbols) => Value::Text(choose(symbols, input)?),
+            Type::Enum(ref symbols) => Value::Text(choose(symbols, input)?.as_bytes()),
             Type::Union(_) | Type::Array(_) | Type::Map(_) | Type::Record(_) => {
                 let start = *input;
                 *input = self.skip_members(branch, start, depth, pass)?;
@@ -195,6 +207,10 @@ fn each_item<'a>(
 
 #[inline(always)]
 fn take_long(input: &mut &[u8]) -> Result<i64> {
+    if let [first @ ..0x80, rest @ ..] = *input {
+        *input = rest;
+        return Ok(i64::from(first >> 1) ^ -i64::from(first & 1));
+    }
     varint::take_i64(input).ok_or(DecodeError::Malformed)
 }
 

@@ -1,8 +1,6 @@
 //! Reads a message by Protobuf's rules: fields come in any order, the last value of a scalar counts,
 //! the parts of a message are merged, and a `oneof` keeps only its last field.
 
-use smallvec::SmallVec;
-
 use super::wire::{Raw, WireType, take_field, take_value};
 use super::{Field, Message, Presence, Protobuf, Scalar, Type};
 use crate::layout::{
@@ -64,7 +62,7 @@ impl Layout for Protobuf {
             Type::Map(field) => each_value(field, of, pass, |Raw { bytes, .. }| {
                 let [key, value] = self.first_fields(Nested { ty: field.ty, bytes, ..of }, pass)?;
                 let name = match key {
-                    Value::Text(text) => text,
+                    Value::Text(bytes) => text(bytes)?,
                     Value::Bool(it) => pass.arena.alloc_str(&it.to_string()),
                     Value::Signed(it) => pass.arena.alloc_str(itoa::Buffer::new().format(it)),
                     Value::Unsigned(it) => pass.arena.alloc_str(itoa::Buffer::new().format(it)),
@@ -88,10 +86,14 @@ impl Protobuf {
         mut visit: impl FnMut(Key<'a>, Value<'a>) -> Result<()>,
     ) -> Result<()> {
         let count = picks.map_or(message.fields.len(), |it| it.by_pick.len());
-        let mut found = SmallVec::<[Found<'a>; 8]>::from_elem(Found::default(), count);
+        let (mut few, mut many) = ([Found::default(); 6], Vec::new());
+        let found = few.get_mut(..count).unwrap_or_else(|| {
+            many.resize(count, Found::default());
+            &mut many
+        });
         pass.count(count)?;
-        find(message, of, picks, pass, &mut found)?;
-        for (pick, found) in (0..).zip(&found) {
+        find(message, of, picks, pass, found)?;
+        for (pick, found) in (0..).zip(&*found) {
             let index = picks.map_or(pick, |it| it.by_pick[pick as usize]);
             let Some((name, field)) = message.fields.get(index as usize) else { continue };
             let span = || &of.bytes[found.start as usize..found.end as usize];
@@ -103,11 +105,18 @@ impl Protobuf {
                 }
                 _ => Some(found.last),
             };
-            let value = match raw {
-                Some(raw) => self.value(field.ty, raw, of.depth, pass)?,
-                None => Value::Null,
-            };
-            visit(if picks.is_some() { Key::Picked(pick) } else { Key::Name(name) }, value)?;
+            let key = if picks.is_some() { Key::Picked(pick) } else { Key::Name(name) };
+            // The usual types get their own copies of `visit`, in which the kind of value is known.
+            match (raw, &self.types[field.ty as usize]) {
+                (Some(raw), Type::Scalar(Scalar::Int64)) => {
+                    visit(key, Value::Signed(raw.bits as i64))
+                }
+                (Some(raw), Type::Scalar(Scalar::Text)) => visit(key, Value::Text(raw.bytes)),
+                _ => {
+                    let value = raw.map(|it| self.value(field.ty, it, of.depth, pass));
+                    visit(key, value.unwrap_or(Ok(Value::Null))?)
+                }
+            }?;
         }
         Ok(())
     }
@@ -129,7 +138,7 @@ impl Protobuf {
         Ok(values)
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn value<'a>(
         &'a self,
         ty: TypeId,
@@ -149,7 +158,7 @@ impl Protobuf {
             Type::Scalar(Scalar::Sint64) => unzigzag(bits),
             Type::Scalar(Scalar::Float) => Value::Float(f32::from_bits(bits as u32)),
             Type::Scalar(Scalar::Double) => Value::Double(f64::from_bits(bits)),
-            Type::Scalar(Scalar::Text) => Value::Text(text(bytes)?),
+            Type::Scalar(Scalar::Text) => Value::Text(bytes),
             Type::Scalar(Scalar::Bytes) => Value::Bytes(bytes),
             Type::Enum(symbols) if symbols.is_null => Value::Null,
             Type::Enum(symbols) => match symbols.by_number.get(&(bits as i32)) {

@@ -54,13 +54,18 @@ pub(super) fn take_value<'a>(input: &mut &'a [u8], wire_type: WireType) -> Resul
 
 #[inline(always)]
 fn take_tag(input: &mut &[u8]) -> Result<(u32, WireType)> {
-    use WireType::*;
     let tag = u32::try_from(take_varint(input)?).ok().filter(|&it| it >= 8);
-    let known = |tag: u32| {
-        let types = [Varint, Fixed64, Delimited, Group, GroupEnd, Fixed32];
-        Some((tag >> 3, *types.get(tag as usize & 7)?))
+    let tag = tag.ok_or(DecodeError::Malformed)?;
+    let wire_type = match tag & 7 {
+        0 => WireType::Varint,
+        1 => WireType::Fixed64,
+        2 => WireType::Delimited,
+        3 => WireType::Group,
+        4 => WireType::GroupEnd,
+        5 => WireType::Fixed32,
+        _ => return Err(DecodeError::Malformed),
     };
-    tag.and_then(known).ok_or(DecodeError::Malformed)
+    Ok((tag >> 3, wire_type))
 }
 
 /// The group's fields, and what follows its end.
@@ -78,5 +83,9 @@ fn split_group(start: &[u8], number: u32, depth: u8) -> Result<(&[u8], &[u8])> {
 
 #[inline(always)]
 fn take_varint(input: &mut &[u8]) -> Result<u64> {
+    if let [first @ ..0x80, rest @ ..] = *input {
+        *input = rest;
+        return Ok((*first).into());
+    }
     tagline_batch::varint::take_u64(input).ok_or(DecodeError::Malformed)
 }

@@ -44,7 +44,12 @@ fn float(number: impl serde::Serialize + Into<f64> + Copy) -> Value {
 fn random_text(rng: &mut SmallRng) -> String {
     let letters = ['a', 'b', '0', 'é', '"', '\\', '\n', '🙂'];
     let kinds = if rng.random() { 2 } else { letters.len() };
-    (0..rng.random_range(0..4)).map(|_| *letters[..kinds].choose(rng).unwrap()).collect()
+    let mut text = "a".repeat(rng.random_range(0..3) * 7);
+    for _ in 0..rng.random_range(0..4) {
+        let at = text.floor_char_boundary(rng.random_range(0..=text.len()));
+        text.insert(at, *letters[..kinds].choose(rng).unwrap());
+    }
+    text
 }
 
 fn random_number(rng: &mut SmallRng) -> i64 {
