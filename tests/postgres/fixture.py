@@ -29,11 +29,11 @@ class SinkFixture(unittest.TestCase):
     def command(self, *options: str, url: str = "", table: str = "") -> list[str]:
         return ["sink", "create", self.name, "--stream", self.name, "--postgres", url or self.postgres.url(), "--table", table or self.name, *options]
 
-    def send(self, *records: tuple[str | None, Any]) -> None:
-        """Sends them in one batch. A value that is no string is sent as JSON."""
+    def send(self, *records: tuple[str | bytes | None, Any], headers: Any = None) -> None:
+        """Sends them in one batch. A value that is neither a string nor bytes is sent as JSON."""
         producer = Producer({"bootstrap.servers": self.cluster.address, "enable.idempotence": True, "linger.ms": 1000, "compression.type": "lz4"})
         for key, value in records:
-            producer.produce(self.name, value if value is None or isinstance(value, str) else json.dumps(value), key)
+            producer.produce(self.name, value if value is None or isinstance(value, str | bytes) else json.dumps(value), key, headers=headers)
         self.assertEqual(producer.flush(60), 0)
 
     def show(self) -> Any:

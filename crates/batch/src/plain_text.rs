@@ -1,5 +1,7 @@
 //! The text of the values that a schema encodes as bytes or as counts, whichever language the schema is in.
 
+use std::fmt::Write;
+
 use jiff::SignedDuration;
 use jiff::civil::{DateTime, date};
 
@@ -22,7 +24,9 @@ pub fn hours_and_minutes(signed: SignedDuration) -> String {
 
 /// `\x` and hexadecimal digits, as Postgres reads bytes.
 pub fn hex(bytes: &[u8]) -> String {
-    format!("\\x{}", String::from_iter(bytes.iter().map(|it| format!("{it:02x}"))))
+    let mut text = String::from("\\x");
+    bytes.iter().for_each(|byte| write!(text, "{byte:02x}").expect("a string takes it"));
+    text
 }
 
 /// A JSON number. The bytes are the unscaled number, in two's complement and with the highest first.

@@ -82,7 +82,17 @@ impl<'a> Record<'a> {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Headers<'a>(pub(crate) &'a [u8]);
 
-impl Headers<'_> {
+impl<'a> Headers<'a> {
+    /// The inverse of [`Headers::as_bytes`].
+    pub fn from_bytes(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    /// The headers as a record stores them.
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+
     /// Whether there are none.
     #[inline]
     pub fn is_empty(self) -> bool {

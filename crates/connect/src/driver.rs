@@ -14,7 +14,7 @@ use tagline_log::{
     Batch, Client, Command, Cursor, Failure, HolderId, Order, Position, ReadSpec, Record, Refusal,
     Seek, ShardId, Slice, SliceMeta, Stamp, Start, Tag, TagInfo, Writer, WriterSpec,
 };
-use tagline_metadata::{Access, InputReport, Phase, TaskId, TaskReport};
+use tagline_metadata::{Access, Admin, InputReport, Phase, TaskId, TaskReport};
 use tagline_worker::{Connector, ConnectorTask};
 use tokio::time::{Instant, sleep};
 
@@ -101,9 +101,9 @@ impl Driver<'_> {
         let password = job.plan.connector.as_ref().map(|it| it.password()).unwrap_or_default();
         let (session, watch) = Session::connect(postgres, password, owner.fence).await?;
         let copying = async {
-            let format = self.task.format.clone();
+            let (admin, format) = (Admin::new(self.client.clone()), self.task.format.clone());
             let mut table =
-                PostgresTable::open(session, format, job, id.index, &layout, &owner).await?;
+                PostgresTable::open(session, admin, format, job, id.index, &layout, &owner).await?;
             match attempt(self, &mut table, &owner, policy, &self.limit).await {
                 Err(Stop::HasOldKeys) => Err(self.convert(&mut table, &owner).await),
                 outcome => outcome,

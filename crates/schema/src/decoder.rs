@@ -68,16 +68,21 @@ impl Decoder {
 
     /// Appends the whole record as JSON, with every field of its schema. If it fails, `out` is as it was.
     pub fn to_json(&self, message: &MessagePath, payload: &[u8], out: &mut Vec<u8>) -> Result<()> {
+        self.to_json_as(Reading::Plain, message, payload, out)
+    }
+
+    pub(crate) fn to_json_as(
+        &self,
+        reading: Reading,
+        message: &MessagePath,
+        payload: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<()> {
         let (ty, scratch, start) = (self.root_type(message)?, Scratch::default(), out.len());
         let (pass, limit) = (Pass::new(payload, &scratch), start + MAX_JSON_BYTES);
-        with_layout!(self, |layout| layout.root(ty, payload, &pass).and_then(|root| render::write(
-            layout,
-            root,
-            Reading::Plain,
-            &pass,
-            out,
-            limit
-        )))
+        with_layout!(self, |layout| layout
+            .root(ty, payload, &pass)
+            .and_then(|root| render::write(layout, root, reading, &pass, out, limit)))
         .inspect_err(|_| out.truncate(start))
     }
 

@@ -20,6 +20,8 @@ pub struct Column {
     pub reading: Reading,
     /// See [`Column::in_any_case`].
     pub ignores_case: bool,
+    /// See [`Column::cut_to`].
+    pub max_name_bytes: usize,
 }
 
 impl Column {
@@ -30,6 +32,7 @@ impl Column {
             path: vec![name.into()],
             reading: Reading::Plain,
             ignores_case: false,
+            max_name_bytes: usize::MAX,
         }
     }
 
@@ -42,6 +45,12 @@ impl Column {
     #[must_use]
     pub fn in_any_case(self) -> Self {
         Self { ignores_case: true, ..self }
+    }
+
+    /// When case is ignored, a longer name in the schema is cut to this many bytes first.
+    #[must_use]
+    pub fn cut_to(self, max_name_bytes: usize) -> Self {
+        Self { max_name_bytes, ..self }
     }
 
     /// The same field, read this way.
@@ -77,7 +86,9 @@ impl Projection {
         for (index, column) in columns.iter().enumerate() {
             let mut path = Vec::from_iter(column.path.iter().map(String::as_str));
             if let Some(first) = path.first_mut().filter(|_| column.ignores_case) {
-                let alike = fields.iter().filter(|it| it.0.to_lowercase() == first.to_lowercase());
+                let folded =
+                    |it: &str| it[..it.floor_char_boundary(column.max_name_bytes)].to_lowercase();
+                let alike = fields.iter().filter(|it| folded(it.0) == folded(first));
                 *first = alike.min_by_key(|it| it.0 != *first).map_or(*first, |it| it.0);
             }
             let wanted = path.into_iter().fold(&mut root, |wanted, name| wanted.member(name));

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tagline_batch::{Field, Headers, Unframed};
 
 use crate::{
-    Column, DecodeError, Decoder, Format, Framed, MessagePath, Projection, SchemaId, Scratch,
-    Source,
+    Column, DecodeError, Decoder, Format, Framed, MessagePath, Projection, Reading, SchemaId,
+    Scratch, Source,
 };
 
 /// Beyond so many schemas, or so many types of record in one stream, all are forgotten and looked up afresh.
@@ -267,6 +267,8 @@ impl RecordReader {
         key: &[u8],
         headers: Headers<'_>,
     ) -> Result<Option<Vec<u8>>, Unread> {
+        let reading =
+            if let Some([only]) = self.columns.as_deref() { only.reading } else { Reading::Plain };
         let Binary { ty, payload, .. } = match self.identify(schemas, key, headers) {
             Ok(Some(binary)) => binary,
             Ok(None) | Err(Unread::Bad(_)) => return Ok(None),
@@ -275,7 +277,7 @@ impl RecordReader {
         let mut json = JSON_FRAME.to_vec();
         let is_read =
             ty.projection.as_ref().is_some_and(|it| it.to_json(payload, &mut json).is_ok())
-                || ty.decoder.to_json(&ty.message, payload, &mut json).is_ok();
+                || ty.decoder.to_json_as(reading, &ty.message, payload, &mut json).is_ok();
         Ok(is_read.then_some(json))
     }
 }

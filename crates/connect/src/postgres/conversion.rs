@@ -125,7 +125,7 @@ impl PostgresTable {
     }
 
     async fn read_contents(
-        &self,
+        &mut self,
         cluster: &impl Cluster,
         cursors: &Cursors,
         old_keys: &OldKeys,
@@ -137,6 +137,10 @@ impl PostgresTable {
         let (columns, mut contents) = (&self.writer.columns, Contents::default());
         let visit = async |mut rows: Vec<Row>| {
             rows.retain(|it| !left_out.contains(&(it.partition, it.offset)));
+            for row in &mut rows {
+                let decoded = self.binary_rows.decode(std::slice::from_ref(row)).await?;
+                *row = decoded.map_err(|it| unfit(row, it))?[0].clone();
+            }
             let mut cells = Vec::new();
             for row in &rows {
                 push_cells(columns, row, &mut cells).map_err(|it| unfit(row, it))?;
@@ -175,9 +179,12 @@ impl Contents {
         let size =
             |it: &Row| key_bytes + it.key.iter().chain(&it.value).map(Bytes::len).sum::<usize>();
         // A row's bytes are a part of its whole batch, which they would keep in memory.
-        let [record_key, value] =
-            [&row.key, &row.value].map(|it| it.as_deref().map(Bytes::copy_from_slice));
-        let replaced = self.last_records.insert(key, Row { key: record_key, value, ..row.clone() });
+        let [record_key, value, shown_key] = [&row.key, &row.value, &row.shown_key]
+            .map(|it| it.as_deref().map(Bytes::copy_from_slice));
+        let replaced = self.last_records.insert(
+            key,
+            Row { key: record_key, value, headers: Bytes::new(), shown_key, ..row.clone() },
+        );
         self.bytes = self.bytes + size(row) - replaced.as_ref().map_or(0, size);
     }
 }

@@ -4,6 +4,7 @@
 //! server's own catalog, and are always quoted.
 
 mod address;
+mod binary_rows;
 mod blame;
 mod columns;
 mod conversion;
@@ -19,11 +20,12 @@ mod utc;
 mod writer;
 
 use futures::future::{join, join3};
-use tagline_metadata::Job;
+use tagline_metadata::{Admin, Job};
 use tokio::sync::watch;
 use tokio_postgres::Error;
 
 pub use address::Address;
+use binary_rows::BinaryRows;
 use columns::{Cell, Rules, push_cells};
 use old_keys::OldKeys;
 use progress::ProgressTable;
@@ -44,6 +46,7 @@ pub struct PostgresTable {
     key: Vec<String>,
     progress: ProgressTable,
     writer: RowWriter,
+    binary_rows: BinaryRows,
     /// Whether rows have been written since the transaction's savepoint.
     has_written: bool,
     /// The cluster's.
@@ -56,6 +59,7 @@ impl PostgresTable {
     /// Checks that the table can take the sink's rows.
     pub async fn open(
         session: Session,
+        admin: Admin,
         format: watch::Receiver<u32>,
         job: &Job,
         task: u32,
@@ -76,6 +80,7 @@ impl PostgresTable {
             key: spec.key.clone(),
             progress,
             writer,
+            binary_rows: BinaryRows::new(admin, spec.stream.clone()),
             has_written: false,
             format,
             old_keys: None,
@@ -114,6 +119,7 @@ impl PostgresTable {
                 _ => description.columns = columns,
             }
         }
+        self.binary_rows.begin(&description.columns);
         self.writer = RowWriter::new(self.target.name.clone(), description);
         Ok(())
     }
@@ -172,6 +178,10 @@ impl Table for PostgresTable {
     }
 
     async fn write(&mut self, rows: &[Row]) -> Result<Result<(), Misfit>, Stop> {
+        let rows = &*match self.binary_rows.decode(rows).await? {
+            Ok(rows) => rows,
+            Err(Misfit(reason)) => return Ok(Err(Misfit(shorten(&reason)))),
+        };
         let columns = &self.writer.columns;
         let mut cells = Vec::with_capacity(rows.len() * columns.len());
         if let Err(Misfit(reason)) =

@@ -8,6 +8,7 @@ use futures::stream::{LocalBoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
 use tagline_batch::{BatchError, KeyFormat, Unpacker};
 use tagline_log::{Batch, Slice};
+use tagline_schema::Framed;
 
 use super::takeover::{Start, before_gap};
 use super::{Cluster, Cursors, Row, SinkCursor, Stop};
@@ -155,6 +156,10 @@ impl<'a> Input<'a> {
                 let (key, value) = (record.key.map(&mut keep), record.value.map(&mut keep));
                 let (stamp, timestamp_ms) = (mark.stamp, record.timestamp_ms);
                 let key_format = KeyFormat::in_headers(record.headers());
+                let names_schema =
+                    |(name, _)| [Framed::KEY_HEADER, Framed::VALUE_HEADER].contains(&name);
+                let headers =
+                    record.headers().any(names_schema).then(|| keep(record.headers().as_bytes()));
                 batch.rows.push(Row {
                     partition,
                     offset,
@@ -163,6 +168,8 @@ impl<'a> Input<'a> {
                     key,
                     key_format,
                     value,
+                    headers: headers.unwrap_or_default(),
+                    ..Row::default()
                 });
                 bytes += size_of::<Row>();
             }

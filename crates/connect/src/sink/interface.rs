@@ -94,6 +94,12 @@ pub struct Row {
     /// What the record's headers say of its key.
     pub key_format: Option<KeyFormat>,
     pub value: Option<Bytes>,
+    /// The record's headers, if any of them names a schema.
+    pub headers: Bytes,
+    /// Whether its Avro or Protobuf has been replaced by JSON.
+    pub is_decoded: bool,
+    /// What the column `_key` gets then, if not the key.
+    pub shown_key: Option<Bytes>,
 }
 
 impl Row {

@@ -3,7 +3,7 @@
 /// Postgres has no arrays of more dimensions.
 const MAX_DIMENSIONS: u32 = 6;
 /// Postgres cuts every name to this length.
-const MAX_NAME_BYTES: usize = 63;
+pub const MAX_NAME_BYTES: usize = 63;
 
 /// A column that can be written.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,7 +84,7 @@ impl Column {
     }
 
     /// Whether it is about the record, and not one of its fields.
-    pub(super) fn is_coordinate(&self) -> bool {
+    pub fn is_coordinate(&self) -> bool {
         matches!(self.name.as_str(), "_key" | "_partition" | "_offset" | "_timestamp")
     }
 

@@ -8,13 +8,14 @@ use std::fmt;
 
 use serde::Deserializer;
 use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
+use tagline_batch::plain_text::hex;
 use tagline_batch::{
     Destination, KeyError, KeyFormat, KeyValue, Unframed, decode_logical_types, read_key,
 };
 
-pub use column::{Column, Kind, Rules, as_identifier};
+pub use column::{Column, Kind, MAX_NAME_BYTES, Rules, as_identifier};
 pub use value::lacks_offset;
-use value::{Unescaped, cell, hex, text, timestamp};
+use value::{Unescaped, cell, text, timestamp};
 
 use crate::sink::{Misfit, Row};
 
@@ -158,7 +159,9 @@ fn payload<'a, 'c>(
 /// The cell of a column that is about the record, and not one of its fields.
 fn coordinate<'a>(column: &Column, row: &'a Row) -> Result<Option<Cell<'a>>, Misfit> {
     let text = match column.name.as_str() {
-        "_key" => return key_cell(column, row.key.as_deref()).map(Some),
+        "_key" => {
+            return key_cell(column, row.shown_key.as_deref().or(row.key.as_deref())).map(Some);
+        }
         "_partition" => row.partition.to_string(),
         "_offset" => row.offset.to_string(),
         "_timestamp" if column.is_timestamp() && row.timestamp_ms == -1 => {

@@ -1,12 +1,12 @@
 //! From one JSON value to the text that Postgres is given for it.
 
 use std::borrow::Cow;
-use std::fmt::Write;
 
 use jiff::SignedDuration;
 use jiff::civil::date;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use tagline_batch::plain_text::hex;
 use tagline_batch::whole_number;
 
 use super::{Cell, Column, Kind, Rules};
@@ -85,12 +85,6 @@ fn is_bytea_syntax(text: &str) -> bool {
     !text.contains('\0')
         && (text.starts_with("\\x")
             || text.split("\\\\").all(|it| it.split('\\').skip(1).all(is_octal)))
-}
-
-pub fn hex(bytes: &[u8]) -> String {
-    let mut text = String::from("\\x");
-    bytes.iter().for_each(|byte| write!(text, "{byte:02x}").expect("a string takes it"));
-    text
 }
 
 /// Whether it is a date of ISO 8601, perhaps with a time, and has no offset or zone.
