@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use tagline_batch::Unpacker;
-use tagline_log::{Batch, Order, ReadSpec, Slice, Stamp, Tag, TagInfo};
+use tagline_log::{Batch, Order, Position, ReadSpec, Slice, Stamp, Tag, TagInfo};
 
 use crate::{Chunk, Error};
 
@@ -25,6 +25,16 @@ struct Source {
     /// If it reads a copy: of which partition, and the first offset that is wanted.
     partition: Option<(Tag, u64)>,
     has_begun: bool,
+}
+
+impl Source {
+    /// The last position of which it has queued all. A slice's survivors may go on in the next chunk, and
+    /// none of them may come after the announcement that covers them.
+    fn whole_through(&self) -> Option<Position> {
+        let last = self.queue.back()?.position();
+        let mut positions = self.queue.iter().rev().map(Slice::position);
+        positions.find(|&it| self.partition.is_none() || it < last)
+    }
 }
 
 impl CatchUp {
@@ -75,7 +85,7 @@ impl CatchUp {
 
     /// The read whose next batch it needs before it can give any more.
     pub fn awaited(&self) -> Option<usize> {
-        self.sources.iter().position(|it| it.queue.is_empty() && !it.has_ended)
+        self.sources.iter().position(|it| !it.has_ended && it.whole_through().is_none())
     }
 
     /// Takes the next batch of one of its reads. It can go on after [`Error::GivenUp`].
@@ -104,7 +114,7 @@ impl CatchUp {
     /// The next slices in position order, if it awaits nothing. With none, it is over.
     pub fn take(&mut self) -> Vec<Slice> {
         let open = self.sources.iter().filter(|it| !it.has_ended);
-        let limit = open.map(|it| it.queue.back().map(Slice::position)).min();
+        let limit = open.map(Source::whole_through).min();
         let mut slices = Vec::new();
         for Source { queue, .. } in &mut self.sources {
             let ready =
@@ -118,5 +128,50 @@ impl CatchUp {
     /// The read that goes on once it is over. Tags that are no partitions begin afresh in it.
     pub fn rest(&self) -> ReadSpec {
         self.rest.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use tagline_batch::BatchBuilder;
+    use tagline_log::{ShardId, SliceMeta};
+
+    use super::*;
+    use crate::chunk::{BatchKind, ChunkBuilder, Origin};
+
+    #[test]
+    fn a_slice_that_spans_chunks_comes_whole_with_the_rest_of_its_record() {
+        let (shard, partition) = (ShardId(1), Tag::local(ShardId(1), 64, 0));
+        let (mut builder, mut data) = (BatchBuilder::default(), Vec::new());
+        builder.push_with_headers(0, Some(b"key"), Some(b"value"), &[("name", None)]);
+        builder.finish(None, &mut data);
+        let (batch, mut unpacker) = (tagline_batch::Batch::parse(&data).unwrap(), Unpacker::new());
+        let record = unpacker.records(batch).unwrap().next().unwrap().unwrap();
+        let mark = SliceMeta { stamp: Stamp(5), count: 2, ..SliceMeta::default() };
+        let mut chunks = ChunkBuilder::new(1, 1);
+        chunks.push_origin(Origin { shard, mark, is_announced: true });
+        (0..2)
+            .for_each(|offset| chunks.push_record(offset, &record, BatchKind::of(batch).unwrap()));
+        assert_eq!(chunks.finished.len(), 2);
+
+        let slice = |tag, data| Slice { tag, shard, mark, data };
+        let source = |partition, queue: &[Slice]| Source {
+            spec: ReadSpec::new([]),
+            queue: queue.iter().cloned().collect(),
+            has_ended: Option::is_none(&partition),
+            partition,
+            has_begun: false,
+        };
+        let announcement = slice(Tag::announcements(partition), Bytes::new());
+        let sources = vec![source(Some((partition, 0)), &[]), source(None, &[announcement])];
+        let mut catch_up = CatchUp { sources, rest: ReadSpec::new([]), unpacker: Unpacker::new() };
+        for (chunk, ended) in chunks.finished.into_iter().zip([false, true]) {
+            assert_eq!(catch_up.awaited(), Some(0));
+            let batch = Batch { slices: vec![slice(partition, chunk)], ended, ..Batch::default() };
+            catch_up.handle_batch(0, batch).unwrap();
+        }
+        let tags = Vec::from_iter(catch_up.take().iter().map(|it| it.tag));
+        assert_eq!(tags, [partition, partition, Tag::announcements(partition)]);
     }
 }

@@ -12,10 +12,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_batch::{
-    Batch, BatchBuilder, Compression, Record, Unpacker, batches, empty_batch, set_append_time,
-    set_base_offset,
+    Batch, BatchBuilder, Compression, Record, Unpacker, batches, empty_batch, mark_as_announced,
+    set_append_time, set_base_offset,
 };
-use tagline_log::{ClockLead, ShardId, Slice, SliceMeta, Stamp, Tag, format};
+use tagline_log::{ClockLead, FieldSince, ShardId, Slice, SliceMeta, Stamp, Tag, format};
 
 use crate::Error;
 
@@ -28,6 +28,8 @@ pub(crate) struct Origin {
     pub shard: ShardId,
     /// That of a run is the last slice's, extended backwards.
     pub mark: SliceMeta,
+    /// See [`Batch::is_announced`].
+    pub is_announced: bool,
 }
 
 /// An origin as it is stored: by how it differs from the one before.
@@ -39,6 +41,8 @@ struct OriginDelta {
     logged_ms: i64,
     lead: ClockLead,
     shard: ShardId,
+    #[serde(with = "FieldSince::<22>")]
+    is_announced: bool,
 }
 
 /// How a batch is written. Only records of the same kind share one, so a consumer meets a codec only
@@ -74,7 +78,9 @@ impl Chunk {
         let (deltas, rest): (Vec<OriginDelta>, _) =
             format::take(data).or(Err(Error::Undecodable))?;
         let (mut origins, mut mark) = (Vec::new(), SliceMeta::default());
-        for OriginDelta { skipped_offsets, count, stamp, logged_ms, lead, shard } in deltas {
+        for OriginDelta { skipped_offsets, count, stamp, logged_ms, lead, shard, is_announced } in
+            deltas
+        {
             let offset = mark.end_offset().checked_add(skipped_offsets).filter(|&it| it < 1 << 62);
             mark = SliceMeta {
                 offset: offset.ok_or(Error::Undecodable)?,
@@ -84,7 +90,7 @@ impl Chunk {
                 lead,
                 ..mark
             };
-            origins.push(Origin { shard, mark });
+            origins.push(Origin { shard, mark, is_announced });
         }
         let chunk = Self { origins, batches: data.slice_ref(rest) };
         (!chunk.origins.is_empty()).then_some(chunk).ok_or(Error::Undecodable)
@@ -133,17 +139,22 @@ impl Chunk {
         unpacker: &mut Unpacker,
     ) -> Result<Vec<Slice>, Error> {
         let (mut slices, mut builder) = (Vec::<Slice>::new(), BatchBuilder::default());
-        let finish = |slices: &mut [Slice], builder: &mut BatchBuilder| {
+        let mut is_announced = false;
+        let finish = |slices: &mut [Slice], builder: &mut BatchBuilder, is_announced| {
             let Some(slice) = slices.last_mut() else { return };
             let mut data =
                 if builder.is_empty() { empty_batch(slice.mark.count) } else { Vec::new() };
             builder.finish(None, &mut data);
+            if is_announced {
+                mark_as_announced(&mut data);
+            }
             slice.data = data.into();
         };
         self.walk(unpacker, |step| match step {
             Step::Origin(origin) => {
-                if let Some(Origin { shard, mark }) = origin.starting_at(from) {
-                    finish(&mut slices, &mut builder);
+                if let Some(Origin { shard, mark, .. }) = origin.starting_at(from) {
+                    finish(&mut slices, &mut builder, is_announced);
+                    is_announced = origin.is_announced;
                     slices.push(Slice { tag, shard, mark, data: Bytes::new() });
                 }
             }
@@ -156,7 +167,7 @@ impl Chunk {
                 }
             }
         })?;
-        finish(&mut slices, &mut builder);
+        finish(&mut slices, &mut builder, is_announced);
         Ok(slices)
     }
 }
@@ -243,17 +254,19 @@ impl ChunkBuilder {
         self.merge_empty_origins();
         self.finish_batch();
         let mut before = SliceMeta::default();
-        let deltas = Vec::from_iter(self.origins.drain(..).map(|Origin { shard, mark }| {
-            let before = std::mem::replace(&mut before, mark);
-            OriginDelta {
-                skipped_offsets: mark.offset - before.end_offset(),
-                count: mark.count,
-                stamp: mark.stamp.0.wrapping_sub(before.stamp.0),
-                logged_ms: mark.logged_ms.wrapping_sub(before.logged_ms) as i64,
-                lead: mark.lead,
-                shard,
-            }
-        }));
+        let deltas =
+            Vec::from_iter(self.origins.drain(..).map(|Origin { shard, mark, is_announced }| {
+                let before = std::mem::replace(&mut before, mark);
+                OriginDelta {
+                    skipped_offsets: mark.offset - before.end_offset(),
+                    count: mark.count,
+                    stamp: mark.stamp.0.wrapping_sub(before.stamp.0),
+                    logged_ms: mark.logged_ms.wrapping_sub(before.logged_ms) as i64,
+                    lead: mark.lead,
+                    shard,
+                    is_announced,
+                }
+            }));
         if !deltas.is_empty() {
             let mut data = format::encode(&deltas);
             data.append(&mut self.batches);
@@ -306,7 +319,7 @@ mod tests {
             let count = *[1, 5, 20, 1 << 29].choose(rng).unwrap();
             mark = SliceMeta { stamp: Stamp(stamp), offset, count, logged_ms: stamp % 7, ..mark };
             offsets += u64::from(count);
-            chunks.push_origin(Origin { shard: ShardId(1), mark });
+            chunks.push_origin(Origin { shard: ShardId(1), mark, is_announced: stamp % 3 == 0 });
             let compression = *Compression::ALL.choose(rng).unwrap();
             for offset in
                 (offset..offset + u64::from(count.min(20))).filter(|_| rng.random_bool(0.1))
@@ -337,7 +350,9 @@ mod tests {
                         "seed {seed}"
                     );
                     (covered, end) = (covered + u64::from(mark.count), mark.end_offset());
-                    for record in unpacker.records(Batch::parse(&data).unwrap()).unwrap() {
+                    let batch = Batch::parse(&data).unwrap();
+                    for record in unpacker.records(batch).unwrap() {
+                        assert_eq!(batch.is_announced(), mark.stamp.0 % 3 == 0, "seed {seed}");
                         let record = record.unwrap();
                         let offset = mark.offset + u64::from(record.index);
                         assert_eq!(record.timestamp_ms, offset as i64, "seed {seed}");

@@ -98,7 +98,8 @@ impl Filter<'_> {
 fn walk(slice: &Slice, unpacker: &mut Unpacker, mut visit: impl FnMut(Step)) -> Result<(), Error> {
     let batch = Batch::parse(&slice.data)?;
     let kind = BatchKind::of(batch)?;
-    visit(Step::Origin(Origin { shard: slice.shard, mark: slice.mark }));
+    let is_announced = batch.is_announced();
+    visit(Step::Origin(Origin { shard: slice.shard, mark: slice.mark, is_announced }));
     for record in unpacker.records(batch)? {
         let record =
             Some(record?).filter(|it| it.index < slice.mark.count).ok_or(Error::Undecodable)?;
