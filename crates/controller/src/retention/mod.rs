@@ -64,6 +64,8 @@ pub struct Trimmer {
     policy: CatalogPolicy,
     /// What the last complete round started from, and until when another would find nothing new.
     last_round: Option<(Versions, Duration)>,
+    /// When announcements are next trimmed. That asks other shards, so few rounds do it.
+    announcements_due: Duration,
 }
 
 /// Everything on this node that a round's outcome depends on, but time.
@@ -92,7 +94,7 @@ impl Trimmer {
             return Ok(());
         }
         self.last_round = None;
-        let pause = self.trim(cluster, catalog, shard).await?;
+        let pause = self.trim(now, cluster, catalog, shard).await?;
         self.last_round = Some((versions, now + pause));
         Ok(())
     }
@@ -102,6 +104,7 @@ impl Trimmer {
     /// Age is by the shard's uptime. By a wall clock, one jump ahead would delete what should be kept.
     async fn trim(
         &mut self,
+        now: Duration,
         cluster: &impl Cluster,
         catalog: &Catalog,
         shard: ShardId,
@@ -126,6 +129,10 @@ impl Trimmer {
         let expired = try_join_all(BTreeSet::from_iter(limits).into_iter().map(older_than)).await?;
         let round = Round { cluster, catalog, shard, expired: expired.into_iter().collect() };
         round.run(&tags, &mut self.floors, &mut self.usage, &mut self.delays).await?;
+        if now >= self.announcements_due {
+            self.announcements_due = now + LONGEST_PAUSE;
+            round.trim_announcements(&tags).await?;
+        }
         let longest =
             if self.usage.earlier_firsts.is_empty() { LONGEST_PAUSE } else { REMNANT_PAUSE };
         Ok(tags.iter().filter_map(|info| round.pause(info)).fold(longest, Duration::min))

@@ -1,5 +1,6 @@
 //! One look at one shard: what each of its partitions has too much of, by age or by size.
 
+mod announcements;
 mod arrivals;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -157,7 +158,6 @@ impl<C: Cluster> Round<'_, C> {
         trims.retain(|(tag, ..)| !delays.contains_key(tag));
         trims.extend(remnants);
         trims.extend(tags.iter().filter_map(|info| self.trim_abandoned(info)));
-        trims.extend(tags.iter().filter_map(|info| self.trim_announcements(info)));
         for some in trims.chunks(MAX_OPERATION_TAGS) {
             let expire = Command::Expire { version: self.catalog.version, trims: some.to_vec() };
             self.cluster.call(self.shard, expire.into()).await?;
@@ -242,14 +242,6 @@ impl<C: Cluster> Round<'_, C> {
     fn trim_abandoned(&self, info: &TagInfo) -> Option<Trim> {
         let last = info.last.filter(|last| last.stamp > info.trimmed)?;
         self.catalog.is_abandoned(info.tag).then_some((info.tag, last.stamp, 0))
-    }
-
-    /// The trim that lets a stream's announcements expire with its records.
-    fn trim_announcements(&self, info: &TagInfo) -> Option<Trim> {
-        let stream =
-            self.catalog.stream_in(info.tag.space()).filter(|it| it.announcements() == info.tag)?;
-        let end = self.expired[&stream.retention.ms?].min(info.last?.stamp);
-        (end > info.trimmed).then_some((info.tag, end, 0))
     }
 
     fn needless_holds(&self, info: &TagInfo) -> Vec<(HolderId, Tag)> {

@@ -1,5 +1,6 @@
 //! Rounds on a shard that is damaged, or whose records have been given up.
 
+mod announcements;
 mod model;
 
 use std::cell::RefCell;
@@ -344,14 +345,6 @@ fn a_trim_of_deleted_records_does_not_reach_into_the_quiet_spell_after_them() {
         }
         assert_eq!(Vec::from_iter(cluster.trims.take().iter().map(|it| it.1.0)), expected);
     }
-}
-
-#[test]
-fn announcements_expire_with_their_streams_records() {
-    let (mut tags, catalog) = orders(Retention::DEFAULT);
-    let tag = catalog.stream("orders").unwrap().announcements();
-    tags.push(TagInfo { tag, ..tags[0].clone() });
-    assert!(rounds(&tags, 1, |_| Some(Stamp::MAX))[0].contains(&(tag, Stamp(50), 0)));
 }
 
 #[test]
