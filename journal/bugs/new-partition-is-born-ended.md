@@ -19,11 +19,14 @@ each task that gains a partition follows all of their changelogs, and receivers 
 
 **Tests.** `an_event_is_punctual_in_a_new_partition_if_it_is_in_the_slowest_old_one` and `an_event_for_a_closed_window_is_late_in_a_partition_that_is_added_beside_an_ended_one` both failed before.
 
-**Cost.** In such a rescale, the reads of changelogs grow with the square of the first stage's tasks, and that stage changes over all at once. Other jobs are spared that, and still start a partition at its parents' watermark.
+**Cost.** In such a rescale, the reads of changelogs grow with the square of the first stage's tasks, and that stage changes over all at once. So other jobs were spared that, and still started a partition at its parents' watermark.
 
-**What a cure for all jobs needs.** These were read against the code, and none was built.
+## The cure for all jobs
 
-- *Following all old tasks in every job.* A task that follows another only for its watermarks still replays its whole changelog. With 400 tasks and billing's state, that is far too much.
-- *Taking the least watermark when the rescale is planned.* Receivers go on meanwhile, so an event for a window that has since closed would count as punctual.
-- *Having the controller gather the watermarks.* This looks right, and is linear. Closed tasks would have to report their watermarks, also after a restart, and the catalog would carry the least for each input, in a new format.
-  Tasks that gain a partition would wait for that, which adds a round of the controller to their pause. Receivers already count such a task as having said the least that any old one has.
+- *Following all old tasks in every job* was turned down. A task that follows another only for its watermarks still replays its whole changelog. With 400 tasks and billing's state, that is far too much.
+- *Taking the least watermark when the rescale is planned* was too. Receivers go on meanwhile, so an event for a window that has since closed would count as punctual.
+- *Gathering after the new tasks have taken over* would add no pause, since the partitions are only created then. But forwarded events would be judged meanwhile by a partition without a watermark.
+- *Having the controller gather the watermarks of the closed tasks* was built, and is linear. A task reports them once its closing marker is saved, also after a restart, and the catalog carries the least for each input.
+  Tasks that gain a partition wait for that, which adds a heartbeat and a change of the catalog to their pause. The first stage of every job now changes over all at once when its inputs grow.
+
+It needs format 22, from which on it also replaces the quadratic way. `a_job_that_sets_no_events_apart_also_starts_a_new_partition_at_the_slowest_old_one` failed before.

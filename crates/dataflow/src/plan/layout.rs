@@ -155,6 +155,8 @@ pub(crate) struct Ancestry {
     recipients: BTreeSet<u32>,
     /// Those that get any new partition, if all old tasks of that stage close together.
     gainers: BTreeSet<u32>,
+    /// See [`Rescale::gathers_watermarks`](tagline_metadata::Rescale::gathers_watermarks).
+    pub gathers_watermarks: bool,
 }
 
 impl Ancestry {
@@ -185,14 +187,19 @@ impl Ancestry {
                 gainers.extend(owners.skip(before.homes.len()));
             }
         }
-        Ok(Self { old, parents, children, donor, recipients, gainers })
+        let gathers_watermarks = job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
+        Ok(Self { old, parents, children, donor, recipients, gainers, gathers_watermarks })
     }
 
-    /// The new tasks of this stage that need the watermarks of all its old ones. Each of them follows every old
-    /// task, which is worth its cost only if a partition's watermark decides which events are set apart as late.
+    /// The new tasks of this stage that need the watermarks of all its old ones. Before format 22, each
+    /// must follow every old task for that, which is worth its cost only if a partition's watermark decides which events are set apart as late.
     pub fn heirs_of_all(&self, graph: &Graph, stage: usize) -> &BTreeSet<u32> {
         static NONE: BTreeSet<u32> = BTreeSet::new();
-        if stage == 0 && graph.splits_late { &self.gainers } else { &NONE }
+        if stage == 0 && (graph.splits_late || self.gathers_watermarks) {
+            &self.gainers
+        } else {
+            &NONE
+        }
     }
 
     /// The old task whose watermarks a new task of this stage needs besides those of its parents.

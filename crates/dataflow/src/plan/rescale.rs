@@ -339,8 +339,9 @@ impl Rescaler<'_> {
         }
         let (donor, recipients) = new.stages[0].donation(self.old, plan);
         recipients.iter().for_each(|child| leaders.unite(children[child].1, donor));
-        if self.graph.splits_late && plan.streams != self.old.job.plan.streams {
-            // A new partition starts at the least watermark of all old ones.
+        // A new partition starts at the least watermark of all old ones.
+        let can_gather = self.graph.splits_late || self.catalog.format() >= 22;
+        if can_gather && plan.streams != self.old.job.plan.streams {
             old[0].indexes().for_each(|sender| leaders.unite(sender, donor));
         }
         let mut groups = BTreeMap::new();

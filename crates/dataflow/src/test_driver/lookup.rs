@@ -1,6 +1,7 @@
 //! Asking a rehearsed job for one key's state, as a node would answer.
 
 use serde::de::DeserializeOwned;
+use tagline_log::Stamp;
 
 use super::Rehearsal;
 use crate::inspect::{InspectError, TableReplica};
@@ -19,7 +20,10 @@ impl Rehearsal {
         let key = replica.encode_key(key)?;
         let owner = replica.owner(&key);
         let mut tasks = owner.map_or(0..replica.changelogs().len(), |task| task..task + 1);
-        if tasks.any(|task| replica.is_moving_state(task)) {
+        // A node would wait for a closed task's children to take over.
+        if tasks
+            .any(|task| replica.is_moving_state(task) || !replica.has_reached(task, Stamp::ZERO))
+        {
             return Err(InspectError::Rescaling);
         }
         let found =

@@ -43,7 +43,16 @@ pub struct Rescale {
     /// rescale that began before release 0.5.0.
     #[serde(with = "FieldSince::<21>")]
     pub hands_over_time: bool,
+    /// Whether inputs gain partitions, and the controller works out where their watermarks start.
+    #[serde(with = "FieldSince::<22>")]
+    pub gathers_watermarks: bool,
+    /// That is the least of what the old tasks have reported, once all that read inputs have closed.
+    #[serde(with = "FieldSince::<22>")]
+    pub least_watermarks: Option<InputWatermarks>,
 }
+
+/// The least watermark among some partitions of each input, by its space.
+pub type InputWatermarks = BTreeMap<u32, i64>;
 
 /// What sets a job's earlier generation apart from the job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +99,9 @@ pub struct HandoverReport {
     pub step: HandoverStep,
     /// The changelogs of earlier tasks that still have some of its state.
     pub changelogs: BTreeSet<Tag>,
+    /// Those of its partitions, once it has closed in a rescale that [gathers them](Rescale::gathers_watermarks).
+    #[serde(with = "FieldSince::<22>")]
+    pub watermarks: Option<InputWatermarks>,
 }
 
 impl Job {

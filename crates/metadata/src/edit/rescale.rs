@@ -6,8 +6,8 @@ use tagline_log::Tag;
 
 use super::Rejection;
 use crate::{
-    Access, Catalog, Change, Generation, HandoverGroup, HandoverReport, HandoverStep, Job, JobId,
-    Lineage, Plan, Rescale, Stream, StreamUse, TaskId,
+    Access, Catalog, Change, Generation, HandoverGroup, HandoverReport, HandoverStep,
+    InputWatermarks, Job, JobId, Lineage, Plan, Rescale, Stream, StreamUse, TaskId,
 };
 
 /// What the old generation adds to the job's name. No other name can have it.
@@ -57,6 +57,8 @@ impl Catalog {
             started: 0,
             is_handed_over: false,
             hands_over_time: true,
+            gathers_watermarks: self.format() >= 22 && self.grown_inputs(&plan).next().is_some(),
+            least_watermarks: None,
         };
         let mut old = Job { lineage: Lineage { rescale: Some(rescale), ..old.lineage }, ..old };
         let lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
@@ -202,15 +204,36 @@ impl Catalog {
         let is_handed_over = rescale.is_handed_over
             || started == rescale.groups.len()
                 && steps.iter().all(|&step| step >= Some(HandoverStep::Draining));
-        if (started, is_handed_over) == (rescale.started, rescale.is_handed_over) {
+        let least_watermarks =
+            rescale.least_watermarks.clone().or_else(|| least_watermarks(rescale, &report_of));
+        if (started, is_handed_over, &least_watermarks)
+            == (rescale.started, rescale.is_handed_over, &rescale.least_watermarks)
+        {
             return Vec::new();
         }
         let mut new = job.clone();
-        old.lineage.rescale = Some(Rescale { started, is_handed_over, ..rescale.clone() });
+        old.lineage.rescale =
+            Some(Rescale { started, is_handed_over, least_watermarks, ..rescale.clone() });
         new.lineage.rescale.clone_from(&old.lineage.rescale);
         let inputs = self.grown_inputs(&job.plan).filter(|_| is_handed_over);
         inputs.map(Change::from).chain([old.into(), new.into()]).collect()
     }
+}
+
+/// The least watermark of each input, once the last group has closed. That has all tasks of the first stage.
+fn least_watermarks<'a>(
+    rescale: &Rescale,
+    report_of: impl Fn(TaskId) -> Option<&'a HandoverReport>,
+) -> Option<InputWatermarks> {
+    let is_due = rescale.gathers_watermarks && rescale.started == rescale.groups.len();
+    let mut least = InputWatermarks::new();
+    for &index in &rescale.groups.last().filter(|_| is_due)?.parents {
+        let report = report_of(TaskId { job: rescale.from.id, index })?;
+        for (&space, &time) in report.watermarks.as_ref()? {
+            least.entry(space).and_modify(|it| *it = time.min(*it)).or_insert(time);
+        }
+    }
+    Some(least)
 }
 
 /// Deletes the old generation, if there is one, and keeps only the changelogs that are `needed`. Every

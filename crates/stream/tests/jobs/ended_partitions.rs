@@ -98,6 +98,29 @@ fn add_beside(tasks: u32, (fast, fast_time): (u32, Time), time: Time) -> (usize,
 }
 
 #[test]
+fn a_job_that_sets_no_events_apart_also_starts_a_new_partition_at_the_slowest_old_one() {
+    for (tasks, fast) in [(4, 0), (4, 1), (8, 1), (2, 1), (1, 0)] {
+        // A late event gets a row of its own, so a window that is closed has two more.
+        for (fast_time, time, counts) in [(5_000, 2_000, &[2][..]), (Time::MAX, 500, &[1, 1])] {
+            let mut job = rehearse(count::<1, false>, 2, tasks);
+            send(&mut job, "a", fast, (fast_time, false));
+            send(&mut job, "a", 1 - fast, (1_000, false));
+            let spec = RescaleSpec { input_partitions: Some(4), ..RescaleSpec::tasks(tasks + 2) };
+            job.rescale_with(&spec).unwrap();
+            job.run();
+            job.crash();
+            send(&mut job, "a", 1 - fast, (9_000, false));
+            for record in [(time, true), (9_000, false)] {
+                (2..4).for_each(|partition| send(&mut job, "a", partition, record));
+            }
+            let rows = job.take::<Window<u32, usize>>("out");
+            let values = Vec::from_iter(rows.iter().map(|it| it.value));
+            assert_eq!(values, counts, "{tasks}, {fast}, {time}");
+        }
+    }
+}
+
+#[test]
 fn an_event_is_punctual_in_a_new_partition_if_it_is_in_the_slowest_old_one() {
     for (tasks, fast) in [(4, 0), (4, 1), (8, 1), (2, 1), (1, 0)] {
         assert_eq!(add_beside(tasks, (fast, 5_000), 2_000), (0, vec![2]), "{tasks}, {fast}");

@@ -24,7 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Stamp, Tag};
-use tagline_metadata::{HandoverReport, HandoverStep, Job, Lineage};
+use tagline_metadata::{HandoverReport, HandoverStep, InputWatermarks, Job, Lineage};
 use tagline_state::{Memory, SharedStore, Store, Table};
 
 use super::{Part, Task, TaskError};
@@ -103,6 +103,9 @@ pub(super) struct Handover {
     pub memory: Memory,
     /// See [`Rescale::hands_over_time`](tagline_metadata::Rescale::hands_over_time).
     hands_over_time: bool,
+    /// See [`Rescale::gathers_watermarks`](tagline_metadata::Rescale::gathers_watermarks), and the field after it.
+    gathers_watermarks: bool,
+    least_watermarks: Option<InputWatermarks>,
     store: HandoverStore,
     /// The saved one, once the task has resumed.
     phase: Phase,
@@ -132,6 +135,8 @@ impl Handover {
             definition,
             memory: Memory::unlimited(),
             hands_over_time: false,
+            gathers_watermarks: false,
+            least_watermarks: None,
             store: HandoverStore::new(job),
             phase: Phase::Settled,
             is_outgoing: false,
@@ -190,6 +195,10 @@ impl Task {
     pub fn follow_rescale(&mut self, job: &Job) -> bool {
         let group = job.started_group(self.id.index);
         self.handover.hands_over_time = job.lineage.rescale.iter().any(|it| it.hands_over_time);
+        self.handover.gathers_watermarks =
+            job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
+        self.handover.least_watermarks =
+            job.lineage.rescale.as_ref().and_then(|it| it.least_watermarks.clone());
         self.handover.is_outgoing = job.is_outgoing();
         self.handover.closes = group.filter(|_| job.is_outgoing()).map(|group| group.drains);
         let Lineage { changelogs, homes, rescale, .. } = &job.lineage;
@@ -286,7 +295,8 @@ impl Task {
             Phase::Settled if self.handover.store.is_rescaled => HandoverStep::Settled,
             _ => return,
         };
-        let report = HandoverReport { step, changelogs: self.needed_changelogs() };
+        let report =
+            HandoverReport { step, changelogs: self.needed_changelogs(), watermarks: None };
         let earlier = self.handover.unsaved_report.replace((self.markers.end(), report));
         if let Some((_, report)) = earlier.filter(|&(place, _)| self.markers.is_saved_to(place)) {
             self.handover.report = Some(report);
@@ -298,7 +308,10 @@ impl Task {
         let Handover { phase, is_ready, unsaved_report, report, .. } = &self.handover;
         if *phase == Phase::Inheriting {
             let step = if *is_ready { HandoverStep::Ready } else { HandoverStep::Copying };
-            return Some(HandoverReport { step, changelogs: BTreeSet::new() });
+            return Some(HandoverReport { step, changelogs: BTreeSet::new(), watermarks: None });
+        } else if let Some(watermarks) = self.closing_watermarks() {
+            let (step, changelogs) = (HandoverStep::Settled, BTreeSet::new());
+            return Some(HandoverReport { step, changelogs, watermarks: Some(watermarks) });
         }
         let saved = unsaved_report.as_ref().filter(|(place, _)| self.markers.is_saved_to(*place));
         saved.map(|(_, report)| report).or(report.as_ref()).filter(|_| self.is_confirmed()).cloned()

@@ -3,12 +3,15 @@
 //! Each partition decides which of its events are late. One that started with no watermark would take an event
 //! for a closed window as punctual, and the window would be written again. So a task that closes saves the
 //! watermarks of its partitions, and a new partition starts at the least of those in the same stream. No receiver's
-//! watermark has passed that. If the job sets late events apart, all old partitions count. Otherwise only those of
-//! the task's parents do, and if all of those have ended, it starts with none.
+//! watermark has passed that. The old tasks report theirs to the controller, which puts the least in the catalog.
+//!
+//! Before format 22, a task follows all old tasks for that if the job sets late events apart. Otherwise only its
+//! parents' partitions count then.
 
 use std::collections::BTreeMap;
 
 use tagline_log::Tag;
+use tagline_metadata::InputWatermarks;
 use tagline_state::{Table, Time};
 
 use super::parents::Parent;
@@ -36,11 +39,37 @@ pub(in crate::task) fn raise_partition(
 }
 
 impl Task {
+    fn needs_all_watermarks(&self) -> bool {
+        let ((stages, number), graph) = (self.wiring.locate(self.id.index), &self.lanes[0].graph);
+        self.wiring.ancestry.iter().any(|it| it.heirs_of_all(graph, stages.start).contains(&number))
+    }
+
+    /// Whether it cannot take over until the controller has said where its new partitions start.
+    pub(super) fn awaits_watermarks(&self) -> bool {
+        self.wiring.ancestry.iter().any(|it| it.gathers_watermarks)
+            && self.handover.least_watermarks.is_none()
+            && self.needs_all_watermarks()
+    }
+
+    /// What it tells the controller for that, once its closing marker is saved.
+    pub(super) fn closing_watermarks(&self) -> Option<InputWatermarks> {
+        let is_closed = self.handover.has_ended() && self.markers.is_saved_to(self.markers.end());
+        (is_closed && self.handover.gathers_watermarks).then(|| {
+            let (mut saved, mut least) = (BTreeMap::new(), InputWatermarks::new());
+            self.received.for_each(|key, &time| saved.extend([(key, time)]));
+            for (tag, _) in self.inputs.partitions() {
+                let time = saved.get(&key(tag)).copied().unwrap_or(Time::MIN);
+                least.entry(tag.space()).and_modify(|it| *it = time.min(*it)).or_insert(time);
+            }
+            least
+        })
+    }
+
     /// The old tasks that it follows only for their watermarks.
     pub(super) fn watermark_donors(&self) -> Vec<u32> {
         let (stages, number) = self.wiring.locate(self.id.index);
         let Some(ancestry) = &self.wiring.ancestry else { return Vec::new() };
-        if !ancestry.heirs_of_all(&self.lanes[0].graph, stages.start).contains(&number) {
+        if ancestry.gathers_watermarks || !self.needs_all_watermarks() {
             return Vec::from_iter(ancestry.donor(stages.start, number));
         }
         let parents = &ancestry.parents[0][number as usize];
@@ -76,6 +105,8 @@ impl Task {
                 least.entry(tag.space()).and_modify(|it| *it = time.min(*it)).or_insert(time);
             }
         }
+        let gathered = self.handover.least_watermarks.iter().flatten();
+        least.extend(gathered.map(|(&space, &time)| (space, Some(time))));
         for tag in self.source_clocks().into_keys() {
             let inherited = || least.get(&tag.space())?.filter(|&it| it < ENDED);
             let time = saved.get(&key(tag)).copied().or_else(inherited);

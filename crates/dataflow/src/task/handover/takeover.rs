@@ -50,7 +50,10 @@ impl Task {
 
     pub(super) fn can_take_over(&self) -> bool {
         let is_over = |it: &Parent| it.task.is_closed() && !it.task.is_fetching();
-        self.handover.is_ready && !self.is_blocked() && self.handover.parents.iter().all(is_over)
+        self.handover.is_ready
+            && !self.is_blocked()
+            && self.handover.parents.iter().all(is_over)
+            && !self.awaits_watermarks()
     }
 
     pub(super) fn take_over(&mut self, now: Duration) -> Result<(), TaskError> {
