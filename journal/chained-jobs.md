@@ -43,13 +43,30 @@ The controller tells workers which inputs are outputs of jobs. Reading the tag f
 A row that the writer had on time is on time for the reader, if the reader's lateness would do for the stream sorted by timestamp. The reader's watermark is then the same in all partitions.
 As with any stream, a window closes only with a later row, or by an idle timeout. That timeout now stops at the writer's watermark, less the distance of the last witness. That distance is a guess, but it can only hold a window longer.
 
-## What it leaves
+Only a job that waits for its watermark after a shuffle announces one. For any other, such as billing's ledger or a `DISTINCT`, a quiet input partition is harmless, and would have stopped its readers' windows.
+Those [announce their age](bugs/job-without-event-time-reorders-its-output.md).
 
-Only a job that waits for its watermark after a shuffle announces one. For any other, such as billing's ledger or a `DISTINCT`, a quiet input partition is harmless today, and would have stopped its readers' windows.
-Many of those have no event time at all. Their readers still go by partitions, so the SQL refusal stays for them: [the entry](bugs/job-without-event-time-reorders-its-output.md) has what was considered.
+## Compaction
 
-Compaction rebuilds batches without the mark, so a reader that starts on a compacted output goes by its partitions again. In a test, such a reader rejected 9,399 of 19,600 punctual rows from a table with a primary key.
-The cleaner could keep the mark, but the announcements of the compacted range would have to stay in order with its survivors. That has not been tried.
+Compaction rebuilt batches without the mark, so a reader that started on a compacted output went by its partitions again. In a test, such a reader rejected 9,399 of 19,600 punctual rows from a table with a primary key.
+
+A chunk now keeps the mark with each origin, which is the slice that survivors came from. It cannot stay in the batch, since a chunk's batches have true offsets for Kafka's consumers.
+Survivors were already merged with the announcements by their old positions, with one gap that was found by reading. A slice's survivors can span two chunks, and the announcement of the same marker could come between the halves.
+The merge now holds a position back until it has all of it.
+
+## Trimming
+
+Announcements used to expire by the stream's limit on age and by nothing else. So they were trimmed under a stopped reader, whose windows stayed open if the writer had gone quiet. They grew for ever in a stream that was limited only by size,
+and a compacted stream lost them after a week although its rows stayed.
+
+| option | verdict |
+| --- | --- |
+| Each reader holds the tag, as it does ticks | A task does not know which shards write the tag, so it cannot hold one that it has yet to hear from. |
+| Trim to the least trim point of the partitions | One quiet partition keeps all announcements for ever. |
+| **Trim as far as any partition's records have gone, but keep the end** | Chosen. A missing announcement only delays a watermark, and the last ones make up for all before. |
+
+A shard keeps its last MiB of them, and all that follow a record which some job has yet to read. The end goes too once it has expired, if no job reads the stream, since it has copies of rows.
+This needs a survey of the stream's partitions, so it is done about once a minute, and only if the tag has more than that MiB. A stream that keeps all its records keeps all its announcements.
 
 ## Wrong guesses
 
@@ -60,4 +77,4 @@ The cleaner could keep the mark, but the announcements of the compacted range wo
 
 ## Tests
 
-`sql/tests/sql/chains.rs` chains two rehearsals through layouts, crashes, rescales of both jobs, an idle timeout, clients' records and the end of an upgrade. `simulate chain` runs two Rust jobs under the log's faults, with moves and rescales.
+`sql/tests/sql/chains.rs` chains two rehearsals through layouts, crashes, rescales of both jobs, an idle timeout, clients' records and the end of an upgrade. `tagline/tests/control/sql.rs` starts readers on compacted outputs. `simulate chain` runs two Rust jobs under the log's faults, with moves and rescales.

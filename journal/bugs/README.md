@@ -189,7 +189,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [Records that were given up passed for expired ones, so a job started after them in silence](job-starts-after-lost-records.md)
 - [A job stopped again at losses that had been accepted](job-stops-again-after-accepted-losses.md)
 - [A new job stops for good at survivors that were given up](job-stops-for-good-at-given-up-survivors.md)
-- [A job without event time reorders its output for the next job](job-without-event-time-reorders-its-output.md)
+- [A job without event time reordered its output for the next job](job-without-event-time-reorders-its-output.md)
 - [A join of format 20 could swap its sides](join-from-the-last-release-swaps-its-sides.md)
 - [A join of a hot key stalled after a takeover](join-of-a-hot-key-stalls-after-a-takeover.md)
 - [The key format json was ignored](json-key-format-is-ignored.md)

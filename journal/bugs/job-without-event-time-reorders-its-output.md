@@ -1,20 +1,37 @@
-# A job without event time reorders its output for the next job
+# A job without event time reordered its output for the next job
 
-**Open.** This is what [announced watermarks](../chained-jobs.md) leave.
+**How it showed.** A job shuffles its rows and has no window, timer or join by time, as with `DISTINCT`, `scan` or billing's ledger. The next job has windows by a column of those rows.
+After an outage of the first, its input partitions reached each output partition at different speeds, so the second took punctual rows for late. If the first had fewer tasks than partitions, the second closed no window.
 
-**How it shows.** A job shuffles its rows and has no window, timer or join by time, as with `DISTINCT` or `scan`. The next job has windows by a column of those rows.
-After an outage of the first, its input partitions reach each output partition at different speeds, so the second takes punctual rows for late. If the first has fewer tasks than partitions, the second closes no window.
-A job that only filters passes on whatever order its own input has.
+**Cause.** The first job has no watermark that it could [announce](../chained-jobs.md). Its shuffle may carry none, and if it does, nothing makes its user keep that moving.
 
-**Cause.** The first job has no watermark that it could vouch for. Its shuffle may carry none, and if it does, nothing makes its user keep that moving.
-
-**Options,** none of which was built.
+**Options.** Only the last was built.
 
 | option | verdict |
 | --- | --- |
-| Announce whatever watermark reaches the sink | One quiet input partition, which harms such a job in no other way, would stop its readers' windows. Readers of billing's `charges` would meet that. |
+| Announce whatever watermark reaches the sink | One quiet input partition, which harms such a job in no other way, would stop its readers' windows. Billing's `budgets` is nearly always quiet. |
 | Let the reader treat each writing task as a partition | It cures shared and unwritten partitions, but not the backlog of one task's several inputs, or a task without keys. |
-| Announce how far the inputs have been read in the log's order, with witnesses by that order | It needs no event time, and ticks keep it moving, so it seems the right cure. Each shuffled event would have to bring its position, which changes the shape of running jobs. |
+| Announce how far the inputs have been read in the log's order, and have each shuffled event bring its position | It needs no event time, but changes the shape of running jobs. |
+| Announce only once a job has windows over the stream | It would cost other jobs nothing. But a reader that starts later would meet past outages without announcements. |
+| **Announce the task's age** | Chosen. Age already crosses shuffles and rescales, and no event has to bring anything. |
 
-**Meanwhile,** put the window in the same job, or give the reader a lateness above the longest outage. `tagline sql` refuses a window that is sure to wait for such a SQL job's empty partitions.
-The test is `known_issue_a_job_without_event_time_makes_the_next_jobs_rows_late`.
+**Fix.** A task of a later stage has two ages: all input before the *settled* one has been processed, and none that it has had is younger than the *logged* one. It announces the first as its watermark, and dates its witness by the second.
+So when a witness counts, every row still to come stems from input that was logged after the witness's. The reader's rule is unchanged. Age also stands still while the log is down or a node sees a producer's backlog, which a position would not.
+A task announces at most twice a second, with one row, so a marker costs only the marking of its batches. The refusal of SQL windows over empty partitions is gone.
+
+**Cost.** Such a job now sends ages through its shuffles: each sender commits one slice for all receivers about every two seconds, even while it is idle. A job that forwards events reports its age every 5 s, where billing did so once a minute.
+By `bench/idle.py 6`, in one run of 30 s each, a cluster with an idle billing job went from 766 to 1,481 TCP segments a second. The cost under load was not timed.
+Tasks could fall silent once ticks show that the job is idle. But the first events after that would have to bring a fresh age with them, and readers' idle timeouts would stand still. That was not built.
+A tick's bound is three rounds ahead, and the shuffle adds two seconds, so a reader's windows close some five seconds late, and up to about fifteen after an idle time.
+
+**Tests.** `sql/tests/sql/chains.rs` has backlogs, layouts, crashes and rescales of a `DISTINCT`, and `billing/tests/charge_readers.rs` has windows over `charges`.
+The simulator runs the writer's side, since its job has a `scan`, but has no reader of that output.
+
+## What it leaves
+
+These are by reading.
+
+- The reader's lateness must cover the lag between the writer's producers. The writer knows no event time, so nothing could tell a slow producer from a quiet one.
+- For the same reason, a writer that itself reads the backlog of an earlier job passes that backlog's disorder on, whether or not it shuffles. A cure would have it relay that job's announcements, and hold its age back by them. That was not built.
+- A witness waits in memory for up to half a second. If a crash loses that of the very last row, a window closes only with the next row, or by an idle timeout.
+- A row that is dated in the future counts as of the time at which its writer wrote it. If that is in the middle of a backlog, the rest of the backlog can be late.

@@ -1,6 +1,7 @@
 //! Billing without a cluster. These tests are one program, so that they run side by side.
 
 mod backlogs;
+mod charge_readers;
 mod clocks;
 mod contract;
 mod crashes;

@@ -17,6 +17,6 @@ mod value;
 pub use error::SqlError;
 pub use local::{LocalRun, ResultRow, Select};
 pub use parse::is_complete;
-pub use plan::{CONVERT_PARAM, FormerResults, most_written_partitions};
+pub use plan::{CONVERT_PARAM, FormerResults};
 pub use run::{PLAN_PARAM, QUERY_PARAM, ResultKey, SQL};
 pub use session::{Action, Insert, Session};

@@ -70,11 +70,6 @@ impl Select {
             .collect()
     }
 
-    /// Those in which every partition must get records, or else its windows never close.
-    pub fn awaited_streams(&self) -> BTreeSet<String> {
-        if self.is_batch { BTreeSet::new() } else { self.plan.root.awaited_streams() }
-    }
-
     /// The names of its columns.
     pub fn columns(&self) -> impl Iterator<Item = &str> {
         self.fields.iter().map(|it| it.name.as_str())

@@ -1,7 +1,5 @@
 //! A session: the tables that it has been told of, its settings, and what each statement asks for.
 
-use std::collections::BTreeSet;
-
 use sqlparser::ast::{self, Ident, LimitClause, Query};
 use sqlparser::tokenizer::Span;
 use tagline_stream::JobSpec;
@@ -47,8 +45,6 @@ pub struct Insert {
     pub taken_over: Vec<String>,
     /// What its author should be told.
     pub warnings: Vec<String>,
-    /// The streams in which every partition must get records, or else its windows never close.
-    pub awaited_streams: BTreeSet<String>,
     /// There are none if earlier releases refused the query.
     former_plans: Option<FormerPlans>,
     /// The newest version that its session can make.
@@ -279,7 +275,6 @@ impl Session {
             rejects: plan.rejects.clone(),
             taken_over: self.taken_over.clone(),
             warnings,
-            awaited_streams: plan.root.awaited_streams(),
             former_plans,
             version: self.version,
         })))

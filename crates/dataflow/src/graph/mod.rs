@@ -51,6 +51,9 @@ pub use context::{OperatorContext, Origin, StreamRecord};
 pub(crate) use operator::Downstream;
 pub use operator::{Due, Operator};
 
+/// The first format in which tasks announce their progress to the readers of their outputs.
+pub const ANNOUNCEMENT_FORMAT: u32 = 22;
+
 /// A job's parameters, as given on the command line.
 pub type Params = BTreeMap<String, String>;
 
@@ -308,6 +311,8 @@ pub struct Graph {
     pub horizon: Grace,
     /// Age is sent through shuffles as far as this stage.
     pub last_aged_stage: usize,
+    /// From format 22 on, it is also sent as far as this one, which announces it to the readers of an output.
+    pub(crate) last_announcing_stage: usize,
     /// For each state that waits for age: its stage, and the place in `stores` of a store of its operator.
     pub(crate) age_readers: Vec<(usize, usize)>,
     /// Whether it sets late events apart anywhere.
@@ -382,6 +387,11 @@ impl Graph {
         self.reads_age = true;
         self.age_readers.push((stage, self.stores.len()));
         self.last_aged_stage = self.last_aged_stage.max(stage);
+    }
+
+    /// Whether age is sent as far as this stage, for the sake of the readers of an output.
+    pub(crate) fn announces_age_from(&self, stage: usize) -> bool {
+        stage <= self.last_announcing_stage && self.cluster_format.has(ANNOUNCEMENT_FORMAT)
     }
 
     /// Whether any input is read as a table.

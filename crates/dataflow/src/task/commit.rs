@@ -53,7 +53,8 @@ impl Task {
     /// The next record to append, if one is due. Call it after every turn, until it gives none.
     pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
         self.pinning.pass_time_if_young(now);
-        let has_news = self.may_announce() && self.readers.iter().any(|it| it.has_news());
+        let has_news =
+            self.may_announce() && self.readers.iter().any(|it| it.has_news(&self.lanes));
         if self.has_changes() || self.cadence.is_wanted || has_news {
             self.cadence.changed_at.get_or_insert(now);
         }
@@ -123,7 +124,7 @@ impl Task {
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
         if self.may_announce() {
-            self.readers.iter_mut().for_each(|it| it.announce(now, &mut outputs));
+            self.readers.iter_mut().for_each(|it| it.announce(now, &self.lanes, &mut outputs));
         }
         let progress = Progress::new(self.inputs.consumed);
         outputs.extend(self.aging.commit(&self.lanes));

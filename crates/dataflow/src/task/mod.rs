@@ -73,9 +73,8 @@ use watermark_catch_up::CatchUp;
 use watermarks::{WatermarkMerger, WatermarkSender, stagger};
 
 pub use crate::error::TaskError;
-pub use crate::graph::Origin;
 pub(crate) use crate::graph::outbox::Part;
-pub use announcements::ANNOUNCEMENT_FORMAT;
+pub use crate::graph::{ANNOUNCEMENT_FORMAT, Origin};
 pub(crate) use forwarding::ForwardingStore;
 pub(crate) use handover::HandoverStore;
 pub use holds::HoldsAndTrims;

@@ -6,7 +6,6 @@
 mod explain;
 mod first_rows;
 mod former;
-mod partitions;
 mod places;
 mod prune;
 mod stored;
@@ -18,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use tagline_log::format::FieldSince;
 
 pub(crate) use former::Correction;
-pub use partitions::most_written_partitions;
 pub use stored::{CONVERT_PARAM, FormerResults};
 pub(crate) use stored::{FormerPlans, StoredPlan, Version};
 pub(crate) use table::{Origin, Table};

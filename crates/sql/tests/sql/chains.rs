@@ -13,6 +13,8 @@ const PARTITIONS: u32 = 4;
 const COUNTS: &str = "INSERT INTO seconds SELECT COUNT(*), window_start
     FROM TUMBLE(TABLE sales, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY shop, window_start, window_end";
 const JOIN: &str = "INSERT INTO seconds SELECT 1, a.ts FROM sales a JOIN sales b ON a.shop = b.shop AND a.ts = b.ts";
+const DISTINCT: &str =
+    "INSERT INTO seconds SELECT 1, ts FROM (SELECT DISTINCT shop, ts FROM sales)";
 const SUMS: &str = "INSERT INTO fives SELECT SUM(n)
     FROM TUMBLE(TABLE seconds, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_start, window_end";
 
@@ -133,13 +135,47 @@ fn nothing_is_announced_until_the_upgrade_is_finished_and_then_stuck_windows_clo
     assert_eq!(sums(&mut writer, &mut reader), [5 * SHOPS; 2]);
 }
 
+/// Logs the sales of these seconds as they happen.
+fn sell_live(writer: &mut Rehearsal, seconds: std::ops::Range<i64>) {
+    for second in seconds {
+        sell(writer, second..second + 1);
+        writer.pass_age(Duration::from_secs(1));
+    }
+}
+
 #[test]
-#[should_panic(expected = "punctual rows were rejected")]
-fn known_issue_a_job_without_event_time_makes_the_next_jobs_rows_late() {
-    let distinct = "INSERT INTO seconds SELECT 1, ts FROM (SELECT DISTINCT shop, ts FROM sales)";
-    let (mut writer, mut reader) = (job(12, "", distinct), job(5, "", SUMS));
-    sell(&mut writer, 0..22);
-    writer.run();
-    reader.receive_from(&mut writer, "seconds");
-    assert!(reader.take_records("fives-rejects").is_empty(), "punctual rows were rejected");
+fn the_backlog_of_a_job_without_event_time_makes_no_row_late_and_needs_no_idle_timeout() {
+    for tasks in [1, 5, 8, 12] {
+        let (mut writer, mut reader) = (job(tasks, "", DISTINCT), job(5, "", SUMS));
+        sell_live(&mut writer, 0..22);
+        let mut all = sums(&mut writer, &mut reader);
+        (0..6).for_each(|_| writer.pass_age(Duration::from_secs(1)));
+        all.extend(sums(&mut writer, &mut reader));
+        assert_eq!(all, [5 * SHOPS; 4], "{tasks} tasks");
+    }
+}
+
+#[test]
+fn windows_over_a_job_without_event_time_are_whole_through_crashes_and_rescales() {
+    for seed in 0..24 {
+        let mut writer = Scheduler::new(job(8, "", DISTINCT), seed, 30);
+        let mut reader = Scheduler::new(job(5, "", SUMS), seed, 30);
+        for round in 0..8 {
+            sell_live(writer.job(), 10 * round..10 * round + 10);
+            let choice = (seed + round as u64) as usize;
+            if choice.is_multiple_of(3) && !writer.job().is_rescaling() {
+                writer.job().rescale([12, 6, 9, 5][choice % 4]).unwrap();
+            }
+            for _ in 0..10 {
+                writer.run(150);
+                reader.job().receive_from(writer.job(), "seconds");
+                reader.run(60);
+            }
+        }
+        // A crash may have cost the copy of the last row, so one more follows.
+        sell_live(writer.drained(), 80..81);
+        writer.job().run();
+        (0..6).for_each(|_| writer.job().pass_age(Duration::from_secs(1)));
+        assert_eq!(sums(writer.job(), reader.drained()), [5 * SHOPS; 16], "seed {seed}");
+    }
 }

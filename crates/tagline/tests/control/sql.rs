@@ -134,32 +134,58 @@ fn a_script_with_a_hint_still_resumes_the_job_that_an_earlier_release_made_of_it
 }
 
 /// A script whose job `b` has so many tasks for its four partitions, and whose last statement has windows over those.
-fn chain(tasks: u32, first: &str, option: &str, start: &str) -> String {
+fn chain(tasks: u32, first: &str, start: &str) -> String {
     let columns = "(k INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts)";
     format!(
-        "CREATE TABLE a {columns}; CREATE TABLE b {columns} WITH ('topic' = 'b{tasks}' {option});
+        "CREATE TABLE a {columns}; CREATE TABLE b {columns} WITH ('topic' = 'b{tasks}');
         CREATE TABLE c {columns} WITH ('topic' = 'c{tasks}'); SET 'partitions' = '4'; SET 'tasks' = '{tasks}';
         INSERT INTO b {first}; {start} SELECT SUM(k) AS k, window_start
         FROM TUMBLE(TABLE b, DESCRIPTOR(ts), INTERVAL '2' SECOND) GROUP BY window_start, window_end"
     )
 }
 
-#[test]
-fn a_window_that_would_wait_for_ever_for_a_job_without_event_time_is_refused() {
+#[tokio::test]
+async fn a_job_that_starts_on_a_compacted_output_has_whole_windows() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
-    let run = |tasks, option, start| {
-        cluster.cli().run(&[
-            "sql",
-            "-e",
-            &chain(tasks, "SELECT DISTINCT k, ts FROM a", option, start),
-        ])
-    };
-    for start in ["INSERT INTO c", ""] {
-        let error = format!("{:?}", run(6, "", start).unwrap_err());
-        assert!(error.contains("would never close"), "{error}");
+    let (cli, admin) = (cluster.cli(), connect(&cluster).await);
+    cli.run(&["stream", "create", "a", "--partitions", "4"]).unwrap();
+    // Each partition has every second, and all four feed one partition of each output.
+    for partition in 0..4 {
+        let row = |second| format!(r#"{{"k":{partition},"ts":"2020-01-01 00:00:{second:02}"}}"#);
+        let words = ["stream", "write", "a", "-p", &partition.to_string()].map(String::from);
+        let words = Vec::from_iter(words.into_iter().chain((0..22).map(row)));
+        cli.run(&Vec::from_iter(words.iter().map(String::as_str))).unwrap();
     }
-    run(6, ", 'scan.watermark.idle-timeout' = '30s'", "INSERT INTO c").unwrap();
-    run(8, "", "INSERT INTO c").unwrap();
+    let windows = "SELECT k, window_start FROM TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND)
+        GROUP BY k, window_start, window_end";
+    let writers = [("b", windows, 84), ("c", "SELECT DISTINCT k, ts FROM a", 88)];
+    let columns = "k INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts";
+    for (name, query, _) in writers {
+        let sql = format!(
+            "CREATE TABLE a ({columns}); CREATE TABLE {name} ({columns}, PRIMARY KEY (k, ts));
+            SET 'partitions' = '4'; SET 'tasks' = '6'; INSERT INTO {name} {query}"
+        );
+        cli.run(&["sql", "-e", &sql]).unwrap();
+    }
+    for (name, _, rows) in writers {
+        let tags = Vec::from_iter(admin.catalog().await.unwrap().stream(name).unwrap().tags());
+        crate::harness::eventually("all rows are compacted", async || {
+            let infos = admin.client().survey(&tags).await.ok()?;
+            let copies = infos.iter().filter_map(|it| it.live_survivors());
+            (copies.map(|it| it.offsets.end).sum::<u64>() == rows).then_some(())
+        })
+        .await;
+        let sql = format!(
+            "CREATE TABLE {name} ({columns}); CREATE TABLE {name}_sums (n BIGINT); INSERT INTO {name}_sums
+            SELECT COUNT(*) FROM TUMBLE(TABLE {name}, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_start, window_end"
+        );
+        cli.run(&["sql", "-e", &sql]).unwrap();
+        let sums = crate::harness::eventually("four windows have closed", async || {
+            let read = cli.run(&["stream", "read", &format!("{name}_sums")]).unwrap();
+            (read.lines().count() >= 4).then_some(read)
+        });
+        assert_eq!(Vec::from_iter(sums.await.lines()), [r#"{"n":20}"#; 4], "{name}");
+    }
 }
 
 #[test]
@@ -168,14 +194,14 @@ fn a_job_and_a_bare_select_close_windows_over_windows_that_leave_partitions_empt
     let first =
         "SELECT SUM(k), window_start FROM TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND)
         GROUP BY window_start, window_end";
-    cluster.cli().run(&["sql", "-e", &chain(6, first, "", "INSERT INTO c")]).unwrap();
+    cluster.cli().run(&["sql", "-e", &chain(6, first, "INSERT INTO c")]).unwrap();
     let rows = [0, 1, 2, 3].map(|it| format!(r#"{{"k":1,"ts":"2020-01-01 00:00:0{it}"}}"#));
     for partition in ["0", "1", "2", "3"] {
         let words = ["stream", "write", "a", "-p", partition].into_iter();
         cluster.cli().run(&Vec::from_iter(words.chain(rows.iter().map(String::as_str)))).unwrap();
     }
     let of_job = "CREATE TABLE c6 (k INT); SELECT k FROM c6".into();
-    for select in [of_job, chain(6, first, "", "")] {
+    for select in [of_job, chain(6, first, "")] {
         let said = cluster.cli().run(&["sql", "--json", "-e", &(select + " LIMIT 1")]).unwrap();
         assert!(said.contains(r#"{"k":8"#), "{said}");
     }

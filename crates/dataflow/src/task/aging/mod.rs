@@ -60,16 +60,18 @@ impl Aging {
         let mut senders = Senders::new(FirstGrace::new(wiring.job.ticks(), binding));
         let lane_of = |stage| lanes.iter().position(|lane| lane.stage == stage);
         for (shuffle, it) in graph.shuffles.iter().enumerate() {
-            if it.received.grain().is_none() {
-                continue;
-            }
-            let tag = wiring.ages(shuffle, it.to);
+            // Receivers always listen, since an upgrade may reach their senders first.
+            let (tag, has_watermarks) =
+                (wiring.ages(shuffle, it.to), it.received.grain().is_some());
             if let Some(lane) = lane_of(it.to) {
                 inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
-                senders.add(tag, lane, wiring.layout.stages[it.from].tasks);
+                senders.add(tag, lane, wiring.layout.stages[it.from].tasks, has_watermarks);
             }
-            let sending = lane_of(it.from).filter(|_| it.to <= graph.last_aged_stage);
-            announcers.extend(sending.map(|lane| AgeAnnouncer::new(tag, number, lane)));
+            let is_for_state = has_watermarks && it.to <= graph.last_aged_stage;
+            let sending =
+                lane_of(it.from).filter(|_| is_for_state || it.to <= graph.last_announcing_stage);
+            announcers
+                .extend(sending.map(|lane| AgeAnnouncer::new(tag, number, lane, is_for_state)));
         }
         let (ticks, committed) = Default::default();
         Self { ticks, senders, announcers, saved: Table::new(), is_saved: true, committed }
@@ -104,7 +106,7 @@ impl Aging {
     ) -> Result<bool, TaskError> {
         self.is_saved = false;
         self.senders.receive(slice, lane)?;
-        Ok(self.announcers.iter().any(|it| it.lane == index && it.is_due(lane.age)))
+        Ok(self.announcers.iter().any(|it| it.lane == index && it.is_due(lane)))
     }
 
     /// The settled age that each sender has given in such a tag.
@@ -132,7 +134,7 @@ impl Aging {
         self.committed = lanes[0].age;
         self.announcers
             .iter_mut()
-            .filter_map(|announcer| announcer.announce(lanes[announcer.lane].age))
+            .filter_map(|announcer| announcer.announce(&lanes[announcer.lane]))
     }
 }
 
@@ -224,7 +226,7 @@ impl Task {
     /// The task takes no more input until it has said how old that input can be.
     fn announce_age_if_due(&mut self) {
         self.cadence.is_forced |=
-            self.aging.announcers.iter().any(|it| it.is_due(self.lanes[it.lane].age));
+            self.aging.announcers.iter().any(|it| it.is_due(&self.lanes[it.lane]));
     }
 
     /// The stamp above which it needs ticks kept, on each shard that may have some for it.

@@ -27,21 +27,25 @@ pub(super) struct AgeAnnouncer {
     sender: u32,
     /// One of the lanes that send.
     pub lane: usize,
+    /// Whether state waits for it. If not, only the readers of an output do.
+    is_for_state: bool,
     announced: Age,
 }
 
 impl AgeAnnouncer {
-    pub fn new(tag: Tag, sender: u32, lane: usize) -> Self {
-        Self { tag, sender, lane, announced: Age::default() }
+    pub fn new(tag: Tag, sender: u32, lane: usize, is_for_state: bool) -> Self {
+        Self { tag, sender, lane, is_for_state, announced: Age::default() }
     }
 
-    pub fn is_due(&self, Age { logged, settled }: Age) -> bool {
-        logged > self.announced.logged || settled - self.announced.settled > GRAIN_MS
+    pub fn is_due(&self, lane: &OperatorChain) -> bool {
+        let Age { logged, settled } = lane.age;
+        (logged > self.announced.logged || settled - self.announced.settled > GRAIN_MS)
+            && (self.is_for_state || lane.graph.announces_age_from(lane.stage + 1))
     }
 
-    pub fn announce(&mut self, age: Age) -> Option<Part> {
-        self.is_due(age).then(|| {
-            let mut data = Vec::new();
+    pub fn announce(&mut self, lane: &OperatorChain) -> Option<Part> {
+        self.is_due(lane).then(|| {
+            let (age, mut data) = (lane.age, Vec::new());
             self.announced = Age { logged: age.logged.saturating_add(GRAIN_MS), ..age };
             put(&mut data, &(self.sender, self.announced.logged, self.announced.settled));
             Part { tag: self.tag, count: 1, data: data.into() }
@@ -62,6 +66,8 @@ pub(super) struct Senders {
 struct Shuffle {
     tag: Tag,
     lane: usize,
+    /// Without those it feeds no state that ages, and counts only in a stage that announces its age.
+    has_watermarks: bool,
     /// By sender.
     settled: Vec<Time>,
 }
@@ -84,8 +90,13 @@ impl Senders {
         }
     }
 
-    pub fn add(&mut self, tag: Tag, lane: usize, senders: u32) {
-        self.shuffles.push(Shuffle { tag, lane, settled: vec![0; senders as usize] });
+    pub fn add(&mut self, tag: Tag, lane: usize, senders: u32, has_watermarks: bool) {
+        self.shuffles.push(Shuffle {
+            tag,
+            lane,
+            has_watermarks,
+            settled: vec![0; senders as usize],
+        });
     }
 
     pub fn has(&self, tag: Tag) -> bool {
@@ -134,7 +145,10 @@ impl Senders {
         let mut has_risen = self.end_waits(lanes);
         if std::mem::take(&mut self.has_news) {
             for (index, lane) in lanes.iter_mut().enumerate() {
-                let shuffles = self.shuffles.iter().filter(|it| it.lane == index);
+                let needs_all = lane.graph.announces_age_from(lane.stage);
+                let shuffles = self.shuffles.iter();
+                let shuffles =
+                    shuffles.filter(|it| it.lane == index && (it.has_watermarks || needs_all));
                 if let Some(&settled) = shuffles.flat_map(|it| &it.settled).min()
                     && settled > lane.age.settled
                     && self.awaited.iter().all(|it| it.lane != index)

@@ -11,7 +11,10 @@
 //! every writing task has passed a witness's timestamp, the reader's watermark moves in all partitions as that row would
 //! move it. So the stream acts as one partition in the order of the writer's event time.
 //!
-//! Announcements are in the stream's [own tag](Tag::announcements), and expire as its records do. To miss one only delays
+//! A job that does not wait for its watermark, such as a `DISTINCT`, announces its [age](super::aging) instead: how far
+//! it has written all that follows from its input. A witness is then dated by the age of the input that it came from.
+//!
+//! Announcements are in the stream's [own tag](Tag::announcements), and go as its records do. To miss one only delays
 //! a watermark. `journal/chained-jobs.md` has the designs that were turned down.
 
 mod receiver;
@@ -24,9 +27,6 @@ use tagline_state::Time;
 
 pub(super) use receiver::AnnouncementReceiver;
 pub(super) use sender::AnnouncementSender;
-
-/// The first format in which tasks announce.
-pub const ANNOUNCEMENT_FORMAT: u32 = 22;
 
 #[derive(Serialize, Deserialize)]
 struct Announcement {
@@ -41,6 +41,8 @@ struct Announcement {
     watermark: Time,
     /// A batch of records, or nothing.
     witnesses: Vec<u8>,
+    /// Set if the watermark is an age. The input that led to the witnesses was logged no later than this.
+    witness_age: Option<Time>,
 }
 
 /// The tag with the announcements for one of a job's streams.

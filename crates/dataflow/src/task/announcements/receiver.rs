@@ -27,7 +27,7 @@ const GENERATIONS: usize = 2;
 /// A row that was announced, as this job sees it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Witness {
-    /// Its time in the job that wrote it.
+    /// Its event time or its age, in the job that wrote it.
     timestamp: Time,
     /// The watermark that it gives this job.
     watermark: Time,
@@ -36,7 +36,8 @@ struct Witness {
 /// All that has been heard of the job that writes a stream.
 #[derive(Clone, Serialize, Deserialize)]
 struct WriterProgress {
-    lineage: u32,
+    /// Its lineage, and whether it goes by age. An upgrade can change that.
+    writer: (u32, bool),
     /// The watermark of each task, in the generations that were heard last. The most recent comes last.
     generations: Vec<(u32, Vec<Time>)>,
     /// The highest watermark that all tasks of one generation have reached.
@@ -49,16 +50,22 @@ struct WriterProgress {
     read_to: BTreeMap<ShardId, Stamp>,
 }
 
+impl Announcement {
+    fn writer(&self) -> (u32, bool) {
+        (self.lineage, self.witness_age.is_some())
+    }
+}
+
 impl WriterProgress {
-    fn new(lineage: u32) -> Self {
+    fn new(writer: (u32, bool)) -> Self {
         let (generations, waiting, passed, read_to) = Default::default();
-        Self { lineage, generations, watermark: Time::MIN, waiting, passed, read_to }
+        Self { writer, generations, watermark: Time::MIN, waiting, passed, read_to }
     }
 
     /// Takes an announcement and its witnesses, and gives the reader's watermark that follows from them.
     fn hear(&mut self, said: &Announcement, witnesses: Vec<Witness>) -> Result<Time, DecodeError> {
-        if said.lineage != self.lineage {
-            *self = Self { read_to: std::mem::take(&mut self.read_to), ..Self::new(said.lineage) };
+        if said.writer() != self.writer {
+            *self = Self { read_to: std::mem::take(&mut self.read_to), ..Self::new(said.writer()) };
         }
         // A restore gives the id of a generation out again, perhaps for another number of tasks.
         let is_same =
@@ -225,10 +232,11 @@ impl Task {
             if step.awaits_schema() {
                 return Ok(false);
             }
+            let timestamp = said.witness_age.unwrap_or(timestamp);
             witnesses.extend(watermark.map(|watermark| Witness { timestamp, watermark }));
         }
         let known = receiver.writers.get(&space).map(|it| it.clone());
-        let mut progress = known.unwrap_or_else(|| WriterProgress::new(said.lineage));
+        let mut progress = known.unwrap_or_else(|| WriterProgress::new(said.writer()));
         let watermark = progress.hear(&said, witnesses)?;
         progress.read_to.insert(*shard, mark.stamp);
         receiver.writers.insert(&space, progress);
@@ -261,6 +269,7 @@ mod tests {
             senders: 2,
             watermark,
             witnesses: Vec::new(),
+            witness_age: None,
         };
         let witness = witness.map(|timestamp| Witness { timestamp, watermark: 10 * timestamp });
         progress.hear(&said, Vec::from_iter(witness)).unwrap()
@@ -268,7 +277,7 @@ mod tests {
 
     #[test]
     fn a_witness_counts_once_all_tasks_of_some_generation_have_passed_it() {
-        let progress = &mut WriterProgress::new(1);
+        let progress = &mut WriterProgress::new((1, false));
         assert_eq!(say(progress, (1, 1, 0), 9, Some(4)), Time::MIN);
         assert_eq!(say(progress, (1, 1, 0), 9, Some(8)), Time::MIN);
         assert_eq!(say(progress, (1, 2, 1), 9, None), Time::MIN);
@@ -278,7 +287,7 @@ mod tests {
 
     #[test]
     fn an_idle_timeout_moves_no_watermark_until_the_writer_has_shown_a_row() {
-        let progress = &mut WriterProgress::new(1);
+        let progress = &mut WriterProgress::new((1, false));
         (0..2).for_each(|sender| _ = say(progress, (1, 1, sender), 5, None));
         assert_eq!(progress.idle_limit(), Time::MIN);
         say(progress, (1, 1, 0), 9, Some(8));
@@ -287,7 +296,7 @@ mod tests {
 
     #[test]
     fn a_removed_jobs_watermark_does_not_vouch_for_its_successor() {
-        let progress = &mut WriterProgress::new(1);
+        let progress = &mut WriterProgress::new((1, false));
         (0..2).for_each(|sender| _ = say(progress, (1, 1, sender), Time::MAX, None));
         assert_eq!(say(progress, (7, 2, 0), 9, Some(8)), Time::MIN);
         assert_eq!(say(progress, (7, 2, 1), 9, None), 80);
@@ -295,7 +304,7 @@ mod tests {
 
     #[test]
     fn few_witnesses_wait_for_a_task_that_is_behind_and_they_are_spread_evenly() {
-        let progress = &mut WriterProgress::new(1);
+        let progress = &mut WriterProgress::new((1, false));
         (0..1_000).for_each(|time| _ = say(progress, (1, 1, 0), time + 1, Some(time)));
         assert!(progress.waiting.len() <= MAX_WAITING_WITNESSES);
         assert!((4_500..5_000).contains(&say(progress, (1, 1, 1), 500, None)));

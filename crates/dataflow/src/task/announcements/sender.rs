@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use tagline_batch::{Batch, BatchBuilder, Unpacker, mark_as_announced};
 use tagline_log::{Tag, format};
 use tagline_state::Time;
@@ -17,6 +17,8 @@ use crate::watermark::Watermark;
 
 /// The least time between two announcements that have only a new watermark.
 const PERIOD: Duration = Duration::from_millis(100);
+/// The same for any two that go by age, which rises no oftener than ticks come.
+const AGE_PERIOD: Duration = Duration::from_millis(500);
 /// Rows that wait for no window may each have a new timestamp. They get a witness for each such step of event time.
 const PROMPT_WITNESS_STEP_MS: Time = 100;
 /// An announcement takes no further witness once it has so many, or so many bytes of them.
@@ -24,21 +26,49 @@ const MAX_WITNESSES: usize = 32;
 const WITNESS_BYTES: usize = 16 << 10;
 
 impl Graph {
-    /// Whether the job announces its watermark to the readers of this output.
-    ///
-    /// It must write the stream after a shuffle, and wait for its watermark itself. Otherwise a quiet input
-    /// partition, which the job may well have, would stop its readers' windows.
-    pub fn announces(&self, stream: &str) -> bool {
-        let is_timed = |output: &Output| {
-            let before = self.shuffles.iter().map(|it| &it.received);
-            let before = Vec::from_iter(before.filter(|it| output.clock.follows(it)));
-            before.iter().any(|it| it.is_awaited())
-                && before.iter().all(|it| it.grain().is_some())
-                && !self.is_frontier(&output.clock)
-        };
+    /// The sinks of a stream whose readers get announcements. All its sinks must be in one stage, behind a shuffle.
+    fn announced_sinks(&self, stream: &str) -> Option<Vec<&Output>> {
         let sinks = Vec::from_iter(self.outputs.iter().filter(|it| it.stream == stream));
-        !sinks.is_empty() && sinks.iter().all(|it| it.stage == sinks[0].stage && is_timed(it))
+        let stage = sinks.first()?.stage;
+        let is_shuffled = |it: &Output| self.clocks_before(it).next().is_some();
+        sinks.iter().all(|it| it.stage == stage && is_shuffled(it)).then_some(sinks)
     }
+
+    fn clocks_before(&self, sink: &Output) -> impl Iterator<Item = &Watermark> {
+        self.shuffles.iter().map(|it| &it.received).filter(|it| sink.clock.follows(it))
+    }
+
+    /// Whether the job itself waits for the watermark of these sinks. If not, its input may well have a quiet
+    /// partition, which would stop its readers' windows.
+    fn are_timed(&self, sinks: &[&Output]) -> bool {
+        sinks.iter().all(|sink| {
+            self.clocks_before(sink).any(Watermark::is_awaited)
+                && self.clocks_before(sink).all(|it| it.grain().is_some())
+                && !self.is_frontier(&sink.clock)
+        })
+    }
+
+    /// The last stage that announces its age to the readers of an output, or zero.
+    pub(crate) fn last_stage_announcing_age(&self) -> usize {
+        let streams = self.outputs.iter().filter_map(|it| self.announced_sinks(&it.stream));
+        streams.filter(|it| !self.are_timed(it)).map(|it| it[0].stage).max().unwrap_or(0)
+    }
+}
+
+/// What a task measures its progress in.
+enum Measure {
+    EventTime {
+        /// The least of the watermarks of the stream's sinks.
+        clock: Watermark,
+        witness_step: Time,
+        /// The step of event time that had the last witness.
+        witnessed: Time,
+    },
+    Age {
+        lane: usize,
+        /// The batch with the latest row since the last announcement, and the age that its input had at most.
+        unwitnessed: Option<(Bytes, Time)>,
+    },
 }
 
 /// It is not saved: a new instance just says its watermark again.
@@ -46,29 +76,30 @@ pub(in crate::task) struct AnnouncementSender {
     tag: Tag,
     /// The next announcement, but for its watermark and its witnesses.
     template: Announcement,
-    /// The least of the watermarks of the stream's sinks.
-    clock: Watermark,
+    measure: Measure,
     announced: Option<Time>,
     next_at: Duration,
-    witness_step: Time,
-    /// The step of event time that had the last witness.
-    witnessed: Time,
 }
 
 impl AnnouncementSender {
     /// Those of the task that has these lanes, and this number in its stage.
     pub fn all(wiring: &PlannedJob, lanes: &[OperatorChain], number: u32) -> Vec<Self> {
         let (job, mut senders) = (&wiring.job, Vec::new());
-        for OperatorChain { graph, stage, .. } in lanes.iter().filter(|lane| lane.stage > 0) {
-            let streams = job.plan.streams.iter().map(|it| it.name.as_str());
-            let written = streams.filter(|&it| graph.written_by(*stage).any(|name| name == it));
-            for stream in written.filter(|it| graph.announces(it)) {
-                let sinks = graph.outputs.iter().filter(|it| it.stream == stream);
-                let clock = Watermark::least(sinks.map(|it| it.clock.clone()).collect());
-                let mut shuffles = graph.shuffles.iter().map(|it| &it.received);
-                let is_prompt = shuffles.any(|it| it.is_prompt() && clock.follows(it));
+        let later = lanes.iter().enumerate().filter(|(_, lane)| lane.stage > 0);
+        for (lane, OperatorChain { graph, stage, .. }) in later {
+            let streams = job.plan.streams.iter().filter_map(|it| graph.announced_sinks(&it.name));
+            for sinks in streams.filter(|sinks| sinks[0].stage == *stage) {
+                let measure = if graph.are_timed(&sinks) {
+                    let clock = Watermark::least(sinks.iter().map(|it| it.clock.clone()).collect());
+                    let mut shuffles = graph.shuffles.iter().map(|it| &it.received);
+                    let is_prompt = shuffles.any(|it| it.is_prompt() && clock.follows(it));
+                    let witness_step = if is_prompt { PROMPT_WITNESS_STEP_MS } else { 1 };
+                    Measure::EventTime { clock, witness_step, witnessed: Time::MIN }
+                } else {
+                    Measure::Age { lane, unwitnessed: None }
+                };
                 senders.push(Self {
-                    tag: tag_of(job, stream),
+                    tag: tag_of(job, &sinks[0].stream),
                     template: Announcement {
                         lineage: job.ticks().space(),
                         generation: job.id.0,
@@ -76,44 +107,78 @@ impl AnnouncementSender {
                         senders: wiring.layout.stages[*stage].tasks,
                         watermark: Time::MIN,
                         witnesses: Vec::new(),
+                        witness_age: None,
                     },
-                    clock,
+                    measure,
                     announced: None,
                     next_at: Duration::ZERO,
-                    witness_step: if is_prompt { PROMPT_WITNESS_STEP_MS } else { 1 },
-                    witnessed: Time::MIN,
                 });
             }
         }
         senders
     }
 
-    pub fn has_news(&self) -> bool {
-        Some(self.clock.get()) > self.announced
+    fn watermark(&self, lanes: &[OperatorChain]) -> Time {
+        match &self.measure {
+            Measure::EventTime { clock, .. } => clock.get(),
+            Measure::Age { lane, .. } => lanes[*lane].age.settled,
+        }
+    }
+
+    pub fn has_news(&self, lanes: &[OperatorChain]) -> bool {
+        match self.measure {
+            Measure::Age { unwitnessed: Some(_), .. } => true,
+            Measure::Age { .. } => self.watermark(lanes) > self.announced.unwrap_or(0),
+            Measure::EventTime { .. } => Some(self.watermark(lanes)) > self.announced,
+        }
     }
 
     /// Marks a commit's batches for the stream, and adds an announcement behind them if one is due.
-    pub fn announce(&mut self, now: Duration, outputs: &mut Vec<Part>) {
-        let (mut batches, mut latest) = (Vec::new(), Time::MIN);
-        for Part { data, .. } in outputs.iter_mut().filter(|it| it.tag.space() == self.tag.space())
-        {
+    pub fn announce(&mut self, now: Duration, lanes: &[OperatorChain], outputs: &mut Vec<Part>) {
+        let is_own = |part: &Part| part.tag.space() == self.tag.space();
+        for Part { data, .. } in outputs.iter_mut().filter(|it| is_own(it)) {
             let mut marked = BytesMut::from(std::mem::take(data));
             mark_as_announced(&mut marked);
             *data = marked.freeze();
-            let batch = Batch::parse(data).expect("it was written here");
-            latest = latest.max(batch.max_timestamp_ms() / self.witness_step);
-            batches.push(batch);
         }
-        if latest > self.witnessed || self.has_news() && now >= self.next_at {
-            let watermark = self.clock.get();
-            let witnesses = witnesses(&batches, self.witness_step, watermark);
-            // It may go back, or else one row from the future would be the last witness.
-            self.witnessed = if batches.is_empty() { self.witnessed } else { latest };
-            (self.announced, self.next_at) = (Some(watermark), now + PERIOD);
-            let data = format::encode(&Announcement { watermark, witnesses, ..self.template });
-            outputs.push(Part { tag: self.tag, count: 1, data: data.into() });
-        }
+        let written = outputs.iter().filter(|it| is_own(it)).map(|it| &it.data);
+        let watermark = self.watermark(lanes);
+        let is_due = now >= self.next_at && self.has_news(lanes);
+        let (witnesses, witness_age, period) = match &mut self.measure {
+            Measure::EventTime { witness_step, witnessed, .. } => {
+                let latest = written.clone().map(|it| parse(it).max_timestamp_ms()).max();
+                let latest = latest.map(|it| it / *witness_step);
+                if !is_due && latest <= Some(*witnessed) {
+                    return;
+                }
+                // It may go back, or else one row from the future would be the last witness.
+                *witnessed = latest.unwrap_or(*witnessed);
+                let batches = Vec::from_iter(written.map(|it| parse(it)));
+                (witnesses(&batches, *witness_step, watermark), None, PERIOD)
+            }
+            Measure::Age { lane, unwitnessed } => {
+                let time = |data: &[u8]| parse(data).max_timestamp_ms();
+                let earlier = unwitnessed.as_ref().map(|it| time(&it.0));
+                let latest = written.max_by_key(|it| time(it));
+                if let Some(data) = latest.filter(|it| Some(time(it)) >= earlier) {
+                    *unwitnessed = Some((data.clone(), lanes[*lane].age.logged));
+                }
+                if !is_due && (now < self.next_at || unwitnessed.is_none()) {
+                    return;
+                }
+                let (data, age) = unwitnessed.take().unzip();
+                let batch = data.as_deref().map(parse);
+                (witnesses(batch.as_slice(), 1, Time::MAX), age.or(Some(0)), AGE_PERIOD)
+            }
+        };
+        (self.announced, self.next_at) = (Some(watermark), now + period);
+        let said = Announcement { watermark, witnesses, witness_age, ..self.template };
+        outputs.push(Part { tag: self.tag, count: 1, data: format::encode(&said).into() });
     }
+}
+
+fn parse(data: &[u8]) -> Batch<'_> {
+    Batch::parse(data).expect("it was written here")
 }
 
 /// A batch of the latest row that the watermark has passed, and of the latest in each of the last steps of time that it
@@ -125,7 +190,7 @@ fn witnesses(batches: &[Batch<'_>], step: Time, watermark: Time) -> Vec<u8> {
     for record in records.flatten().flatten().filter(|it| it.value.is_some()) {
         let open_step = (record.timestamp_ms >= watermark).then(|| record.timestamp_ms / step);
         let kept = latest.entry(open_step).or_insert(record);
-        if record.timestamp_ms > kept.timestamp_ms {
+        if record.timestamp_ms >= kept.timestamp_ms {
             *kept = record;
         }
     }

@@ -50,7 +50,12 @@ impl Progress {
         };
         let watermarks = (0..graph.forwards.len()).map(|it| watermark(it).unwrap_or(Time::MIN));
         let step = (graph.grace.get() / AGES_PER_GRACE).max(1);
-        let age = if is_running && graph.reads_age { floor(age, step) } else { 0 };
+        let age = match is_running {
+            // The windows of the job's readers wait for it.
+            true if graph.announces_age_from(1) => floor(age, step.min(AGE_GRAIN_MS)),
+            true if graph.reads_age => floor(age, step),
+            _ => 0,
+        };
         Self { phase, age, watermarks: watermarks.collect() }
     }
 

@@ -228,14 +228,17 @@ impl Task {
 
     /// Takes the least that its parents had heard from each old sender.
     pub(super) fn inherit_senders(&mut self, parents: &[&Task]) {
-        for shuffle in Vec::from_iter(self.gatherers.keys().copied()) {
+        for shuffle in 0..self.lanes[0].graph.shuffles.len() {
             let (old, to) = (self.old_wiring(), self.lanes[0].graph.shuffles[shuffle].to);
+            if self.lanes.iter().all(|lane| lane.stage != to) {
+                continue;
+            }
             let (watermarks, ages) = (old.watermarks(shuffle, to), old.ages(shuffle, to));
             let mut least = OldSenders::new();
             for parent in parents {
-                let Some(merger) = parent.gatherers.get(&shuffle) else { continue };
+                let merger = parent.gatherers.get(&shuffle);
                 let heard = [
-                    (watermarks, merger.by_sender()),
+                    (watermarks, merger.map_or_else(Vec::new, |it| it.by_sender())),
                     (ages, parent.aging.settled_by_sender(ages)),
                 ];
                 for (tag, times) in heard {

@@ -1,7 +1,6 @@
 //! `tagline sql`: statements from a file, from the command line or in a shell.
 
 mod compaction;
-mod empty_partitions;
 mod schema_supply;
 mod select;
 mod shell;
@@ -127,9 +126,6 @@ impl Executor {
                     let name = insert.spec.name.as_deref().unwrap_or_default();
                     plan_to_run(insert, &copy)
                         .with_context(|| format!("the job {name} cannot start"))?;
-                    if copy.job(name).is_none() {
-                        empty_partitions::check(&insert.awaited_streams, &copy)?;
-                    }
                     let args = start_args(insert, &copy);
                     ensure!(
                         args.is_ok() || catalog.job(name).is_some(),

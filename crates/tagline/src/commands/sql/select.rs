@@ -26,7 +26,6 @@ const SLOWEST_SURVEY: Duration = Duration::from_millis(900);
 
 /// The streams that it reads, which must all exist.
 pub(super) fn streams_of(select: &Select, catalog: &Catalog) -> anyhow::Result<Vec<Stream>> {
-    super::empty_partitions::check(&select.awaited_streams(), catalog)?;
     let find = |name| catalog.stream(name).with_context(|| format!("there is no stream {name}"));
     select.streams().into_iter().map(|name| Ok(Stream::clone(find(name)?))).collect()
 }
