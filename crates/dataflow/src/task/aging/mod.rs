@@ -172,6 +172,7 @@ impl Task {
             }
         }
         aging.committed = lanes[0].age;
+        aging.announcers.iter_mut().for_each(|it| it.resume(lanes[it.lane].age));
         aging.senders.resume();
         self.show_ticks();
     }

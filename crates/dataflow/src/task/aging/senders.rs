@@ -20,7 +20,7 @@ use crate::task::sorter::Sorter;
 /// How much age passes between a sender's slices. Each goes to every receiver, and costs a commit.
 const GRAIN_MS: Time = 2_000;
 
-/// One task's age for one shuffle. It is not saved: a new instance just says it again.
+/// One task's age for one shuffle. It is not saved.
 pub(super) struct AgeAnnouncer {
     pub tag: Tag,
     /// The task's number in its stage.
@@ -35,6 +35,13 @@ pub(super) struct AgeAnnouncer {
 impl AgeAnnouncer {
     pub fn new(tag: Tag, sender: u32, lane: usize, is_for_state: bool) -> Self {
         Self { tag, sender, lane, is_for_state, announced: Age::default() }
+    }
+
+    /// A new instance does not repeat an age that no state waits for. It was said with the commit that saved it.
+    pub fn resume(&mut self, age: Age) {
+        if !self.is_for_state {
+            self.announced = age;
+        }
     }
 
     pub fn is_due(&self, lane: &OperatorChain) -> bool {

@@ -118,6 +118,13 @@ impl AnnouncementSender {
         senders
     }
 
+    /// A new instance need not say its age again, since the next tick raises that.
+    pub fn resume(&mut self, lanes: &[OperatorChain]) {
+        if let Measure::Age { .. } = self.measure {
+            self.announced = Some(self.watermark(lanes));
+        }
+    }
+
     fn watermark(&self, lanes: &[OperatorChain]) -> Time {
         match &self.measure {
             Measure::EventTime { clock, .. } => clock.get(),
@@ -128,8 +135,7 @@ impl AnnouncementSender {
     pub fn has_news(&self, lanes: &[OperatorChain]) -> bool {
         match self.measure {
             Measure::Age { unwitnessed: Some(_), .. } => true,
-            Measure::Age { .. } => self.watermark(lanes) > self.announced.unwrap_or(0),
-            Measure::EventTime { .. } => Some(self.watermark(lanes)) > self.announced,
+            _ => Some(self.watermark(lanes)) > self.announced,
         }
     }
 
