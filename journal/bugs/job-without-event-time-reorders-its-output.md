@@ -24,6 +24,10 @@ By `bench/idle.py 6`, in one run of 30 s each, a cluster with an idle billing jo
 Tasks could fall silent once ticks show that the job is idle. But the first events after that would have to bring a fresh age with them, and readers' idle timeouts would stand still. That was not built.
 A tick's bound is three rounds ahead, and the shuffle adds two seconds, so a reader's windows close some five seconds late, and up to about fifteen after an idle time.
 
+**What went wrong on the way.** Billing's test that crashes all tasks every four steps never ended. The first guess was that each new instance repeated its age, and it no longer does, but that was not enough.
+The changed timing had left a ledger with more than four turns of partial aggregates and no output, and mere progress waits half a second for its marker. Any task could have been caught so.
+A new instance that has a backlog now commits its first progress at once.
+
 **Tests.** `sql/tests/sql/chains.rs` has backlogs, layouts, crashes and rescales of a `DISTINCT`, and `billing/tests/charge_readers.rs` has windows over `charges`.
 The simulator runs the writer's side, since its job has a `scan`, but has no reader of that output.
 

@@ -2,6 +2,7 @@
 //!
 //! Output is marked at once, unless too many markers are in flight, so under load markers grow
 //! instead of multiplying. Mere progress is marked slowly: losing it costs only work done again.
+//! A new instance with a backlog marks its first progress at once, so that even very short lives get through that.
 
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub(super) struct CommitPolicy {
     next_watermark: Duration,
     /// Since when there have been changes that no marker has.
     changed_at: Option<Duration>,
+    has_committed: bool,
     /// The job is new and the task has had no watermark yet. All get their first at once, so that
     /// is staggered like the end of a window.
     pub is_opening: bool,
@@ -42,6 +44,7 @@ impl CommitPolicy {
             next_commit,
             next_watermark,
             changed_at: None,
+            has_committed: false,
             is_opening: false,
             is_forced: false,
             is_wanted: false,
@@ -96,7 +99,8 @@ impl Task {
             return Some(Duration::ZERO);
         }
         let CommitPolicy { interval, next_commit, next_watermark, changed_at, .. } = self.cadence;
-        let is_prompt = interval.is_some() || !self.step.outbox.is_empty();
+        let is_starting = !self.cadence.has_committed && self.has_backlog();
+        let is_prompt = interval.is_some() || is_starting || !self.step.outbox.is_empty();
         let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
         let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
         let progress = self.forwarding.as_ref().and_then(Forwarding::commit_due);
@@ -123,6 +127,7 @@ impl Task {
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
+        cadence.has_committed = true;
         if self.may_announce() {
             self.readers.iter_mut().for_each(|it| it.announce(now, &self.lanes, &mut outputs));
         }
