@@ -20,10 +20,10 @@ impl Rehearsal {
         let key = replica.encode_key(key)?;
         let owner = replica.owner(&key);
         let mut tasks = owner.map_or(0..replica.changelogs().len(), |task| task..task + 1);
-        // A node would wait for a closed task's children to take over.
-        if tasks
-            .any(|task| replica.is_moving_state(task) || !replica.has_reached(task, Stamp::ZERO))
-        {
+        // Closed tasks' children may be waiting for the controller. A node would wait with them.
+        let gathers = self.wiring.job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
+        let is_awaited = |task| gathers && !replica.has_reached(task, Stamp::ZERO);
+        if tasks.any(|task| replica.is_moving_state(task) || is_awaited(task)) {
             return Err(InspectError::Rescaling);
         }
         let found =
