@@ -63,19 +63,19 @@ pub(crate) fn control_replicas<'a>(data: usize, racks: impl Iterator<Item = &'a 
 
 /// How many data shards suit a cluster of so many log nodes.
 ///
-/// A leader's packets hardly depend on its load, and every producer and every receiver of a shuffle
-/// talks to every leader. So a large cluster gets one shard for each *cell* of three nodes, which
-/// replicate only among themselves, and leaves five nodes for the control shard. In a
-/// smaller one the links are few anyway, and a leader's bytes are the limit, so every node leads.
+/// Tasks run beside their shard's leader, so every node leads, or its machine would be idle. From 8 to
+/// 64 nodes each leads four shards, so that a failed node's load is shared among several. A job then has
+/// three of each node's shards for its first stage, and one for the later ones.
 ///
-/// From eight nodes on, each leads four shards, so that a failed node's load is shared among several.
-/// A job then has three of each node's shards for its first stage, and one for the later ones.
+/// But every receiver of a shuffle hears from every first-stage shard, and the busiest waits longer
+/// for each. So beyond 256 nodes there are no more shards, until there are enough nodes to give each
+/// shard a *cell* of three to itself, and five to the control shard.
 pub fn default_shards(nodes: usize) -> u16 {
-    if (8..=32).contains(&nodes) {
+    if (8..=64).contains(&nodes) {
         return 4 * nodes as u16;
     }
     let cells = nodes.saturating_sub(5) / 3;
-    nodes.clamp(4, 32).max(cells).min(ShardId::MAX.0.into()) as u16
+    nodes.clamp(4, 256).max(cells).min(ShardId::MAX.0.into()) as u16
 }
 
 /// The control shard and so many data shards on these founders: each shard's replicas on as many

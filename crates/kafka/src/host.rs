@@ -32,6 +32,8 @@ pub struct Host {
     pub memory: NodeMemory,
     /// The shards that the node leads, and in which term.
     pub leading: watch::Receiver<BTreeMap<ShardId, u64>>,
+    /// For each shard that the node has led, the node that most likely took over.
+    pub successors: watch::Receiver<BTreeMap<ShardId, NodeId>>,
     /// The node's copy of the catalog.
     pub catalog: watch::Receiver<Catalog>,
     /// How far the node has read the control shard's log, and the catalog as of there.

@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tagline_log::{Identity, NodeStatus, Refusal, ShardId, TICK, Topology};
+use tagline_log::{Identity, NodeId, NodeStatus, Refusal, ShardId, TICK, Topology};
 use tagline_store::{Disk, Event, IoResult, OpenError, Store, StoreConfig};
 
 use health::Health;
@@ -428,6 +428,11 @@ impl Node {
     /// The shards that this node leads, each with its term.
     pub fn leading(&self) -> impl Iterator<Item = (ShardId, u64)> {
         self.replicas.iter().filter_map(|(&shard, replica)| Some((shard, replica.leading_term()?)))
+    }
+
+    /// Where to send the clients of a shard that this node has stopped leading.
+    pub fn likely_leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.replicas.get(&shard)?.likely_leader(&self.context)
     }
 
     /// The longest silence of a peer that one of its replicas might sit out.

@@ -53,6 +53,7 @@ pub(crate) struct Channels {
     pub lacks_controller: watch::Receiver<bool>,
     pub topology: watch::Sender<Topology>,
     pub leading: watch::Sender<BTreeMap<ShardId, u64>>,
+    pub successors: watch::Sender<BTreeMap<ShardId, NodeId>>,
     pub foreign: mpsc::Sender<OtherProtocol>,
     pub guard: Option<SecureAcceptor>,
     pub credentials: Credentials,
@@ -459,14 +460,21 @@ impl Driver {
     }
 
     fn inform_owner(&self) {
-        let Channels { topology, leading, .. } = &self.wiring;
+        let Channels { topology, leading, successors, .. } = &self.wiring;
         // After a restore, a topology can give way to another of the same version.
         let name = |it: &Topology| (it.version, it.lineage.last().copied());
         if name(&topology.borrow()) != name(self.node.topology()) {
             topology.send_replace(self.node.topology().clone());
         }
         if !self.node.leading().eq(leading.borrow().iter().map(|(&shard, &term)| (shard, term))) {
-            leading.send_replace(self.node.leading().collect());
+            let now = BTreeMap::from_iter(self.node.leading());
+            successors.send_modify(|all| {
+                for &shard in leading.borrow().keys().filter(|it| !now.contains_key(it)) {
+                    all.remove(&shard);
+                    all.extend(self.node.likely_leader(shard).map(|node| (shard, node)));
+                }
+            });
+            leading.send_replace(now);
         }
     }
 }

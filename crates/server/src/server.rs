@@ -48,6 +48,7 @@ pub struct Server {
     controller_alarm: watch::Sender<bool>,
     topology: watch::Receiver<Topology>,
     leading: watch::Receiver<BTreeMap<ShardId, u64>>,
+    successors: watch::Receiver<BTreeMap<ShardId, NodeId>>,
     failure: watch::Receiver<Option<String>>,
     credentials: Credentials,
     foreign: Option<mpsc::Receiver<OtherProtocol>>,
@@ -72,6 +73,7 @@ impl Server {
         let (controller_alarm, lacks_controller) = watch::channel(false);
         let (topology_in, topology) = watch::channel(node.topology().clone());
         let (leading_in, leading) = watch::channel(BTreeMap::new());
+        let (successors_in, successors) = watch::channel(BTreeMap::new());
         let (failure_in, failure) = watch::channel(None);
         let (foreign_in, foreign) = mpsc::channel(OWNER_QUEUE);
         let (questions_in, questions) = mpsc::channel(OWNER_QUEUE);
@@ -87,6 +89,7 @@ impl Server {
             lacks_controller,
             topology: topology_in,
             leading: leading_in,
+            successors: successors_in,
             foreign: foreign_in,
             guard,
             credentials: credentials.clone(),
@@ -125,6 +128,7 @@ ask_for_short_time_slice();
             controller_alarm,
             topology,
             leading,
+            successors,
             failure,
             credentials,
             foreign: Some(foreign),
@@ -183,6 +187,11 @@ ask_for_short_time_slice();
     /// The shards that the node believes it leads, each with its term.
     pub fn leading(&self) -> watch::Receiver<BTreeMap<ShardId, u64>> {
         self.leading.clone()
+    }
+
+    /// For each shard that the node has led, the [likely leader](Node::likely_leader) when that ended.
+    pub fn successors(&self) -> watch::Receiver<BTreeMap<ShardId, NodeId>> {
+        self.successors.clone()
     }
 
     /// Connections that speak another protocol. Given once.

@@ -266,7 +266,7 @@ fn the_control_shard_stays_at_three_where_five_would_put_a_majority_on_one_rack(
 
 #[test]
 fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_all_racks() {
-    for nodes in [101_u32, 220, 1000] {
+    for nodes in [773_u32, 1000] {
         // Each rack's nodes are numbered in a row.
         let rack = |id: u32| (id - 1) * 8 / nodes;
         let founder = |id| format!("{id}=host:{id}@{}", rack(id)).parse().unwrap();
@@ -287,6 +287,17 @@ fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_a
 }
 
 #[test]
+fn by_default_every_node_of_up_to_256_is_preferred_as_a_leader_so_that_its_machine_runs_tasks() {
+    for nodes in [3_u32, 8, 33, 50, 64, 65, 100, 256] {
+        let founder = |id| format!("{id}=host:{id}@{}", id % 4).parse().unwrap();
+        let founders: Vec<InitialNode> = (1..=nodes).map(founder).collect();
+        let topology = genesis(&founders, default_shards(founders.len()), 3).unwrap();
+        let leaders = topology.shards.values().skip(1).map(|place| place.replicas[0]);
+        assert_eq!(BTreeSet::from_iter(leaders).len(), founders.len());
+    }
+}
+
+#[test]
 fn where_every_node_leads_each_has_three_data_replicas() {
     for (nodes, racks) in [(6, 3), (8, 4), (12, 3), (12, 4), (24, 4), (32, 4)] {
         let founder = |id| format!("{id}=host:{id}@{}", id % racks).parse().unwrap();
@@ -300,7 +311,9 @@ fn where_every_node_leads_each_has_three_data_replicas() {
 
 #[test]
 fn by_default_the_leads_of_a_lost_rack_or_node_are_shared_out() {
-    for (nodes, racks) in [(8, 4), (12, 3), (12, 4), (30, 5), (32, 4), (10, 3), (11, 4), (9, 1)] {
+    for (nodes, racks) in
+        [(8, 4), (12, 3), (12, 4), (30, 5), (32, 4), (64, 4), (10, 3), (11, 4), (9, 1)]
+    {
         let rack = |id: NodeId| id.0 % racks;
         let founder = |id| format!("{id}=host:{id}@{}", id % racks).parse().unwrap();
         let founders: Vec<InitialNode> = (1..=nodes).map(founder).collect();

@@ -118,8 +118,11 @@ async fn fill_in<H>(
 /// Only a former leader may guess. Anyone else could outbid a leader that is still in office.
 fn guess(broker: &Broker, catalog: &Catalog, shard: ShardId) -> Option<(NodeId, LeaderTerm)> {
     let term = *broker.ended_terms.lock().get(&shard).filter(|_| !broker.leads(shard))?;
-    let heir = catalog.shards.get(&shard)?.replicas.iter().find(|&&id| id != broker.host.node)?;
-    Some((*heir, LeaderTerm::After(term)))
+    let successor = broker.host.successors.borrow().get(&shard).copied();
+    // A node that has deleted its replica knows only where the shard has gone.
+    let preferred = || catalog.shards.get(&shard)?.replicas.first().copied();
+    let heir = successor.or_else(preferred).filter(|&id| id != broker.host.node)?;
+    Some((heir, LeaderTerm::After(term)))
 }
 
 /// Notes each lead that the node gains or loses, and starts on what its clients are about to ask.

@@ -42,6 +42,7 @@ mod slow_clusters;
 mod slow_majorities;
 mod stalls;
 mod state;
+mod succession;
 mod swapped_disks;
 mod tasks;
 mod ticks;

@@ -16,10 +16,13 @@ use crate::replica::write::deferred_sends::WINDOW_MESSAGES;
 use crate::tuning::Tuning;
 
 const HEARTBEAT_TICKS: usize = 5;
-/// Elections start between one lease and this much later.
+/// An election that has failed is repeated between one lease and this much later.
 const SPREAD_TICKS: usize = 10;
-/// When the leader's connection closes, followers campaign in turn, this far apart.
+/// When the leader is lost, followers campaign in order of preference, this far apart. Any other
+/// winner would soon hand over, and clients would have to find a leader twice.
 const TURN_TICKS: usize = 3;
+/// The first of them waits this much longer than its lease, so that the others' have ended too.
+const SKEW_TICKS: usize = 2;
 
 pub(crate) fn raft_config(me: NodeId, tuning: &Tuning) -> raft::Config {
     const NEVER: usize = usize::MAX / 2;
@@ -167,6 +170,10 @@ impl Replica {
 
     /// Lets a leader step down, or a follower campaign, when it has waited long enough.
     fn count_down(&mut self, cx: &mut Context) {
+        let campaign_ticks = match self.leader() {
+            Some(leader) => LEASE_TICKS + SKEW_TICKS + self.turn_ticks(leader, cx),
+            None => self.elections.campaign_ticks,
+        };
         let raft = &mut self.raft.raft;
         // Raft's own waits are fixed, so it is their clock that is slowed. Heartbeats keep theirs.
         if !cx.ticks.is_multiple_of(self.elections.timeout.factor() as u64) {
@@ -176,8 +183,7 @@ impl Replica {
         raft.tick();
         let is_alone = self.state.members.voters == [cx.me];
         // A sick node lets the others try first.
-        let timeout_ticks =
-            self.elections.campaign_ticks + SPREAD_TICKS * usize::from(cx.health.is_sick());
+        let timeout_ticks = campaign_ticks + SPREAD_TICKS * usize::from(cx.health.is_sick());
         if raft.state == StateRole::Leader || (raft.election_elapsed < timeout_ticks && !is_alone) {
             return;
         }
@@ -205,12 +211,27 @@ impl Replica {
             self.wake();
         }
         if self.leader() == Some(peer) {
-            let heirs = cx.wanted(self.shard).iter().filter(|&&node| node != peer);
-            let turn = heirs.take_while(|&&node| node != cx.me).count();
             self.raft.raft.leader_id = raft::INVALID_ID;
             self.raft.raft.election_elapsed =
-                self.elections.campaign_ticks.saturating_sub(1 + turn * TURN_TICKS);
+                self.elections.campaign_ticks.saturating_sub(1 + self.turn_ticks(peer, cx));
         }
+    }
+
+    /// For how long it leaves the succession of `leader` to more preferred replicas.
+    fn turn_ticks(&self, leader: NodeId, cx: &Context) -> usize {
+        let heirs = cx.wanted(self.shard).iter().filter(|&&node| node != leader);
+        TURN_TICKS * heirs.take_while(|&&node| node != cx.me).count()
+    }
+
+    /// The other replica that leads, or else that it has voted for, or else the most preferred of
+    /// those that were heard last. One that has been dead for longer than the others is never named.
+    pub fn likely_leader(&self, cx: &Context) -> Option<NodeId> {
+        let is_other = |node: &NodeId| *node != cx.me && node.0 != 0;
+        let voted_for = Some(NodeId(self.raft.raft.vote as u32));
+        let others = || cx.wanted(self.shard).iter().copied().filter(is_other);
+        let least = others().map(|node| cx.silence_ticks(node)).min()?;
+        let is_recent = |&node: &_| cx.silence_ticks(node) - least <= 2 * HEARTBEAT_TICKS as u64;
+        self.leader().into_iter().chain(voted_for).find(is_other).or(others().find(is_recent))
     }
 
     /// Stands in for the heartbeats, or their answers, that wait behind a peer's long message.

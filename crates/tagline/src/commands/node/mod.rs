@@ -71,8 +71,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "FOUNDERS")]
     create: Vec<InitialNode>,
     /// With --create: how many data shards [default: one for each founder and at least 4, four
-    /// for each of 8 to 32 founders, and
-    /// in a larger cluster about one for every three]
+    /// for each of 8 to 64 founders, and beyond 256 founders 256 or one for every three]
     #[arg(long, requires = "create")]
     shards: Option<u16>,
     /// With --create: copies of each shard [default: 3, or 1 with fewer founders]
@@ -137,6 +136,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let connections = server.take_foreign_connections().expect("a new server has them");
     let visitors = server.take_visitors().expect("a new server has them");
+    let successors = server.successors();
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
     let lookups =
         tagline_console::Lookups::start(memory, super::job::key_normalizer, || server.client())?;
@@ -176,6 +176,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         threads,
         memory,
         leading,
+        successors,
         catalog,
         job_latencies: agent.job_latencies(),
         logged_catalog: agent.logged_catalog(),

@@ -1,0 +1,44 @@
+//! Who takes over from a leader, and where that leader sends its clients.
+
+use tagline_log::{NodeId, Role};
+use tagline_sim::{Shape, Stop, World, ms};
+
+use crate::harness::{HOME, NODES, Stage};
+
+#[test]
+fn the_most_preferred_survivor_replaces_a_silent_leader() {
+    for (replicas, seed) in [3, 5].into_iter().flat_map(|it| (1..=10).map(move |seed| (it, seed))) {
+        let mut stage =
+            Stage::around(World::new(Shape { nodes: replicas, shards: 1, replicas }, seed));
+        stage.run_for(ms(3000 + 7 * seed));
+        stage.pause(NODES[0]);
+        let survivors = &NODES[1..replicas as usize];
+        stage
+            .wait_for("a leader", |it| survivors.iter().any(|&node| it.role(node) == Role::Leader));
+        assert_eq!(stage.role(NODES[1]), Role::Leader, "{replicas} replicas, seed {seed}");
+    }
+}
+
+/// Whom the node names at the moment at which it stops leading.
+fn successor_of(stage: &mut Stage, node: NodeId) -> Option<NodeId> {
+    stage.step_until(|it| it.role(node) != Role::Leader);
+    stage.node(node).unwrap().likely_leader(HOME)
+}
+
+#[test]
+fn a_leader_that_hands_over_names_its_heir_and_not_a_dead_replica_that_is_preferred() {
+    let mut stage = Stage::group(5);
+    NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::Kill));
+    stage.wait_for("the third to lead", |it| it.leader(HOME) == Some(NODES[2]));
+    stage.start(NODES[1]).unwrap();
+    assert_eq!(successor_of(&mut stage, NODES[2]), Some(NODES[1]));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_does_not_name_a_replica_that_died_before() {
+    let mut stage = Stage::group(5);
+    stage.stop(NODES[1], Stop::Kill);
+    stage.run_for(ms(1000));
+    NODES[2..].iter().for_each(|&node| stage.pause(node));
+    assert_eq!(successor_of(&mut stage, NODES[0]), Some(NODES[2]));
+}
