@@ -16,6 +16,7 @@ mod heartbeat_timeout;
 pub mod init;
 mod last_heartbeat;
 mod liveness;
+mod neighbours;
 mod policy_rollout;
 mod registration;
 mod replica_moves;

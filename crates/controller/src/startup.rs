@@ -11,6 +11,8 @@ use tagline_log::{
     Topology,
 };
 
+use crate::neighbours::{neighbours, ring};
+
 /// A node that needs only a second opinion asks this many others, however large the cluster.
 pub const SAMPLE: usize = 8;
 
@@ -58,18 +60,35 @@ impl Startup {
             DataDirState::Used(_, topology) => Some(topology),
             _ => None,
         };
-        let mut addresses = BTreeSet::new();
-        let nodes = |topology: &Topology| Vec::from_iter(topology.nodes.values().cloned());
-        for list in self.genesis.iter().chain(stored).map(nodes).chain([self.seeds.clone()]) {
-            let others = list.into_iter().filter(|address| *address != self.address);
-            addresses.extend(others.take(SAMPLE));
+        let seeds = self.seeds.iter().filter(|&address| *address != self.address);
+        let mut addresses = BTreeSet::from_iter(seeds.take(SAMPLE));
+        for topology in self.genesis.iter().chain(stored) {
+            let (nodes, own) = ring(topology, self.node);
+            addresses.extend(neighbours(&nodes, own, SAMPLE).map(|node| &topology.nodes[node]));
         }
-        if folder.owner().is_none() {
-            let clusters = clusters_that_have_run(answers);
-            addresses.extend(clusters.values().flat_map(|(topology, _)| nodes(topology)));
-            addresses.remove(&self.address);
+        let clusters = clusters_that_have_run(answers);
+        for (topology, _) in clusters.values().filter(|_| folder.owner().is_none()) {
+            let judges = self.judges(folder, topology);
+            addresses.extend(judges.iter().filter_map(|node| topology.nodes.get(node)));
         }
-        addresses
+        addresses.into_iter().filter(|&address| *address != self.address).cloned().collect()
+    }
+
+    /// The nodes whose answers can let a folder that names no cluster [join](Self::join) this one.
+    /// Founders all do so at once, so they must not all ask all.
+    fn judges(&self, folder: &DataDirState, topology: &Topology) -> Vec<NodeId> {
+        let control = topology.shards.get(&ShardId::CONTROL).map(|place| &place.replicas);
+        match (folder, control) {
+            _ if self.is_named(folder, topology) => Vec::new(),
+            (DataDirState::Prepared(_), Some(replicas)) if replicas.len() > 2 => replicas.clone(),
+            _ => topology.nodes.keys().copied().collect(),
+        }
+    }
+
+    /// Whether the cluster was created on this very folder.
+    fn is_named(&self, folder: &DataDirState, topology: &Topology) -> bool {
+        let mut disks = topology.shards.values().filter_map(|place| place.disks.get(&self.node));
+        disks.any(|&disk| *folder == DataDirState::Prepared(disk))
     }
 
     /// Whether most of the `asked` nodes agree already, so that the rest need not be waited for.
@@ -151,13 +170,10 @@ impl Startup {
             for peer in answers.values().filter(|peer| cluster_of(peer).is_none()) {
                 others.remove(&peer.node);
             }
-            let is_own = |&disk| *folder == DataDirState::Prepared(disk);
             is_new
                 || 2 * voters.len() > others.len()
-                || topology.shards.values().any(|place| {
-                    place.disks.get(&self.node).is_some_and(is_own)
-                        || is_most_of(voters, &place.replicas, self.node)
-                })
+                || self.is_named(folder, topology)
+                || topology.shards.values().any(|it| is_most_of(voters, &it.replicas, self.node))
         };
         let mut clusters = clusters_that_have_run(answers);
         clusters

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tagline_controller::init::{InitStep, next_step};
-use tagline_controller::startup::{Answers, Startup, Step};
+use tagline_controller::startup::{Answers, SAMPLE, Startup, Step};
 use tagline_controller::{InitialNode, genesis};
 use tagline_log::{
     ClusterId, ClusterIdentity, DataDirState, DiskId, Identity, InitRequest, NodeId, NodeInfo,
@@ -280,4 +280,24 @@ fn a_new_disk_rejoins_beside_its_shards_other_replicas_although_drained_nodes_ar
 #[test]
 fn a_new_disk_that_is_told_the_clusters_id_needs_only_one_answer() {
     assert!(matches!(step_on_a_new_disk(&[1], true), Step::Join(..)));
+}
+
+#[test]
+fn a_founder_asks_few_others_and_is_asked_by_few_however_many_there_are() {
+    let mut world = World::new(60, 1);
+    let genesis = world.machines[0].startup.genesis.clone().unwrap();
+    let disks = genesis.nodes.keys().map(|&node| (node, DiskId::drawn(node.0.into()))).collect();
+    let mut topology = genesis;
+    topology.declare_disks(&disks);
+    topology.shards.values_mut().for_each(|it| it.replicas = [1, 2, 3].map(NodeId).into());
+    let (address, mut answer) = world.machines.remove(0).answer();
+    let owner = Identity { cluster: ClusterIdentity::new("tagline", 1), node: answer.node };
+    answer.folder = DataDirState::Used(owner, topology);
+    let (created, mut waiting) = (Answers::from([(address, answer)]), Vec::new());
+    for Machine { startup, .. } in &world.machines {
+        let folder = DataDirState::Prepared(disks[&startup.node]);
+        assert!(startup.addresses(&folder, &created).len() <= SAMPLE + 3);
+        waiting.extend(startup.addresses(&folder, &Answers::new()));
+    }
+    assert!(waiting.iter().all(|one| waiting.iter().filter(|&it| it == one).count() <= SAMPLE));
 }

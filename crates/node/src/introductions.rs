@@ -8,18 +8,21 @@ use tagline_log::{Route, Topology};
 use crate::Node;
 use crate::peer::envelope::Contents;
 
-/// The time between two calls.
-const PERIOD_TICKS: u64 = 20;
+/// The time between two calls is a tick for each node, within these limits. Each call carries the
+/// topology, which grows with the cluster.
+const PERIOD_TICKS: (u64, u64) = (20, 200);
 
 impl Node {
     /// Sends the node's topology to the listed peers that it does not hear from, in turn. Call it after
     /// each tick at which no controller can be reached.
     pub fn introduce_itself(&mut self) {
         let cx = &mut self.context;
-        if !cx.ticks.is_multiple_of(PERIOD_TICKS) {
+        let nodes = &cx.topology.nodes;
+        let period_ticks = (nodes.len() as u64).clamp(PERIOD_TICKS.0, PERIOD_TICKS.1);
+        if !cx.ticks.is_multiple_of(period_ticks) {
             return;
         }
-        let (nodes, turn) = (&cx.topology.nodes, cx.ticks / PERIOD_TICKS + u64::from(cx.me.0));
+        let turn = cx.ticks / period_ticks + u64::from(cx.me.0);
         let peer = nodes.keys().nth(turn as usize % nodes.len().max(1)).copied();
         if let Some(peer) = peer.filter(|&it| !cx.is_heard(it)) {
             cx.send_contents(peer, Route::Bulk, Contents::Topology(cx.topology.clone()));

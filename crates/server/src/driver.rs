@@ -292,7 +292,7 @@ impl Driver {
         if *self.wiring.lacks_controller.borrow() {
             self.node.introduce_itself();
         }
-        self.peers.handle_tick(self.node.patience_ticks());
+        self.peers.handle_tick(self.node.patience_ticks(), self.node.topology());
     }
 
     fn welcome(

@@ -7,9 +7,11 @@
 //! A connection on which we ask and hear nothing is given up, since TCP would take a quarter of an
 //! hour. Raft answers what comes over the live one. The bulk one has receipts instead.
 //!
-//! A connection ends as soon as it brings a message from a process that is no longer the peer.
+//! A connection ends as soon as it brings a message from a process that is no longer the peer. It is
+//! also closed when it falls out of use, unless it is the live one to a node that shares a shard with
+//! this one. That must be ready for an election, and its end would be taken for a death.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,6 +43,8 @@ const BULK_DEAF_TICKS: u64 = 500;
 /// A new connection that has reached the peer's machine has this long to get going. Between starved
 /// nodes a greeting is slow, and starting again would never end.
 const FRESH_TICKS: u64 = 500;
+/// A connection is out of use if it has carried nothing from one look to the next, this far apart.
+const UNUSED_TICKS: u64 = 500;
 
 pub(crate) struct Peers {
     callers: Arc<PeerVerifier>,
@@ -60,6 +64,8 @@ struct Line {
     has_reached: Arc<AtomicBool>,
     /// The version of this node's sightings that it has carried.
     told_version: u64,
+    /// Whether it has carried anything, either way, since the last look.
+    is_used: bool,
 }
 
 impl Line {
@@ -95,8 +101,9 @@ impl Peers {
             let Some(call) = self.callers.call(topology, to) else { return };
             self.lines.insert((to, route), self.dial(to, route, call));
         }
-        let Line { link, told_version, .. } =
+        let Line { link, told_version, is_used, .. } =
             self.lines.get_mut(&(to, route)).expect("just dialled");
+        *is_used = true;
         if link.backlog_bytes() < MAX_BACKLOG_BYTES {
             let processes = self.callers.processes.lock();
             if route == Route::Live && *told_version < processes.version() {
@@ -137,7 +144,14 @@ impl Peers {
             let (opened_tick, has_reached) = (self.ticks, Arc::new(AtomicBool::new(true)));
             self.lines.insert(
                 (peer, route),
-                Line { link, opened_tick, is_dialled: false, has_reached, told_version: 0 },
+                Line {
+                    link,
+                    opened_tick,
+                    is_dialled: false,
+                    has_reached,
+                    told_version: 0,
+                    is_used: true,
+                },
             );
         }
     }
@@ -148,12 +162,16 @@ impl Peers {
 
     pub fn heard(&mut self, peer: NodeId, route: Route) {
         self.unanswered.remove(&(peer, route));
+        self.lines.entry((peer, route)).and_modify(|line| line.is_used = true);
     }
 
     /// A peer takes a closed connection for a death, so none is given up while a replica would still
     /// wait for it: `patience_ticks` is the longest that one would.
-    pub fn handle_tick(&mut self, patience_ticks: u64) {
+    pub fn handle_tick(&mut self, patience_ticks: u64, topology: &Topology) {
         self.ticks += 1;
+        if self.ticks.is_multiple_of(UNUSED_TICKS) {
+            self.close_unused(topology);
+        }
         let is_deaf = |&(peer, route): &(NodeId, Route), since: &mut u64| {
             let least = if route == Route::Live { DEAF_TICKS } else { BULK_DEAF_TICKS };
             self.ticks >= *since + least.max(patience_ticks)
@@ -163,6 +181,18 @@ impl Peers {
             self.lines.remove(&(deaf, route));
             self.lines.remove(&(deaf, Route::Bulk));
         }
+    }
+
+    fn close_unused(&mut self, topology: &Topology) {
+        let me = self.callers.identity.node;
+        let own = topology.shards.values().filter(|place| place.holders().any(|it| it == me));
+        let partners = BTreeSet::from_iter(own.flat_map(|place| place.holders()));
+        self.lines.retain(|&(peer, route), line| {
+            std::mem::take(&mut line.is_used)
+                || line.link.backlog_bytes() > 0
+                || self.unanswered.contains_key(&(peer, route))
+                || route == Route::Live && partners.contains(&peer)
+        });
     }
 
     fn dial(&self, peer: NodeId, route: Route, call: Call) -> Line {
@@ -207,7 +237,14 @@ impl Peers {
                 }
             }
         });
-        Line { link, opened_tick: self.ticks, is_dialled: true, has_reached, told_version: 0 }
+        Line {
+            link,
+            opened_tick: self.ticks,
+            is_dialled: true,
+            has_reached,
+            told_version: 0,
+            is_used: true,
+        }
     }
 }
 

@@ -15,12 +15,13 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::{RETRY_PAUSE, offer};
+use crate::neighbours::{neighbours, ring};
 
 /// A peer may be out of date too, so this many are asked at once and the newest catalog is taken.
 const PEERS_AT_ONCE: usize = 4;
 /// How long they get to answer. A catalog can take megabytes.
 const PEER_PATIENCE: Duration = Duration::from_secs(2);
-/// The time between such questions, for a node that has some catalog.
+/// The time between such questions. A node that has no catalog at all begins with shorter pauses.
 const PEER_PAUSE: Duration = Duration::from_millis(500);
 
 /// The stamp of the last entry that was read from the log, and the catalog after it.
@@ -95,9 +96,11 @@ impl Replay {
     }
 }
 
-/// Asks the other nodes in turn for a newer catalog, whenever the controller is out of reach. This
+/// Asks other nodes for a newer catalog, whenever the controller is out of reach. This
 /// node may have restarted with none, or only its own link to the controller may be down. It also
 /// asks while its read of the log has a gap, since the controller goes on confirming edits.
+///
+/// It keeps to the same few, who do likewise, and replaces only those that do not answer.
 pub(super) async fn follow_peers(
     client: Client,
     me: NodeId,
@@ -105,21 +108,24 @@ pub(super) async fn follow_peers(
     mut gap: watch::Receiver<Gap>,
     publisher: watch::Sender<Catalog>,
 ) {
-    let (admin, mut turn) = (Admin::new(client.with_patience(PEER_PATIENCE)), me.0 as usize);
+    let admin = Admin::new(client.with_patience(PEER_PATIENCE));
+    let (mut misses, mut pause) = ([0; PEERS_AT_ONCE], RETRY_PAUSE);
     loop {
         tokio::select! {
             Ok(_) = is_in_touch.wait_for(|is_in_touch| !is_in_touch) => {}
             Ok(_) = gap.wait_for(Option::is_some) => {}
             else => return,
         }
-        let peers = client.topology().await.nodes.into_keys().filter(|&node| node != me);
-        let mut peers = Vec::from_iter(peers);
-        let first = turn % peers.len().max(1);
-        peers.rotate_left(first);
-        peers.truncate(PEERS_AT_ONCE);
-        turn += PEERS_AT_ONCE;
+        let (nodes, own) = ring(&client.topology().await, me);
+        let peers = (0..PEERS_AT_ONCE).filter_map(|nth| {
+            let first = neighbours(&nodes, own, PEERS_AT_ONCE).nth(nth)?;
+            let others = nodes.iter().filter(|&&node| node != me);
+            let mut onward = others.cycle().skip_while(|&node| node != first);
+            onward.nth(misses[nth] % (nodes.len() - 1))
+        });
         let request = Request::CatalogAfter(publisher.borrow().version);
-        let replies = join_all(peers.into_iter().map(|peer| admin.ask(peer, &request))).await;
+        let replies = join_all(peers.map(|&peer| admin.ask(peer, &request))).await;
+        misses.iter_mut().zip(&replies).for_each(|(it, reply)| *it += usize::from(reply.is_none()));
         let catalogs = replies.into_iter().filter_map(|reply| match reply? {
             Reply::Catalog { catalog, .. } => Some(*catalog),
             _ => None,
@@ -128,7 +134,8 @@ pub(super) async fn follow_peers(
             offer(&publisher, &newest);
         }
         let has_none = publisher.borrow().version == 0;
-        sleep(if has_none { RETRY_PAUSE } else { PEER_PAUSE }).await;
+        sleep(if has_none { pause } else { PEER_PAUSE }).await;
+        pause = PEER_PAUSE.min(pause + pause / 4);
     }
 }
 

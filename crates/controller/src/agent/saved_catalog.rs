@@ -14,9 +14,13 @@ use tagline_metadata::{Admin, Catalog};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::neighbours::{neighbours, ring};
+
 pub(super) const FILE_NAME: &str = "catalog";
 /// How long a node that has started waits for the control shard before it turns to the copies.
 const GRACE: Duration = Duration::from_secs(3);
+/// In a larger cluster, so many stand for all.
+const PEERS_ASKED: usize = 16;
 /// How long peers get to send theirs, and the pause before they are asked again.
 const PEER_PATIENCE: Duration = Duration::from_secs(2);
 const PEER_PAUSE: Duration = Duration::from_secs(1);
@@ -60,7 +64,8 @@ pub(super) async fn route(
 async fn survey(admin: &Admin, me: NodeId, own: Catalog) -> Option<Catalog> {
     let topology = admin.client().topology().await;
     let request = Request::SavedCatalog { known: own.version };
-    let peers = topology.nodes.keys().filter(|&&node| node != me);
+    let (nodes, at) = ring(&topology, me);
+    let peers = neighbours(&nodes, at, PEERS_ASKED);
     let replies = join_all(peers.map(|&peer| admin.ask(peer, &request))).await;
     let copies = replies.into_iter().filter_map(|reply| match reply? {
         Reply::Catalog { catalog, .. } => Some(*catalog),
@@ -70,7 +75,7 @@ async fn survey(admin: &Admin, me: NodeId, own: Catalog) -> Option<Catalog> {
     choose(copies.chain([own.clone()]).collect(), &topology)
 }
 
-/// The newest copy, if half of the nodes have shown theirs: a few alone may have been off for long.
+/// The newest copy, if half of those asked have shown theirs: a few alone may have been off for long.
 /// Of two histories, only the control shard knows which one a restore has undone.
 fn choose(mut copies: Vec<Catalog>, topology: &Topology) -> Option<Catalog> {
     copies.retain(|copy| copy.version > 0);
@@ -80,7 +85,8 @@ fn choose(mut copies: Vec<Catalog>, topology: &Topology) -> Option<Catalog> {
         && copies
             .iter()
             .all(|it| it.version == newest.version || !its.conflicts_with(&it.topology()));
-    (is_one_history && 2 * copies.len() >= topology.nodes.len()).then(|| newest.clone())
+    (is_one_history && 2 * copies.len() >= topology.nodes.len().min(PEERS_ASKED + 1))
+        .then(|| newest.clone())
 }
 
 #[cfg(test)]

@@ -5,13 +5,16 @@
 //! hardly at all. That is enough because a new leader announces itself, and a reader keeps a
 //! connection to every node that could become one.
 //!
+//! A connection that was made only for questions is closed once it falls out of use. Otherwise each
+//! outage, in which processes ask around, would leave them connected to more nodes.
+//!
 //! Silence is counted in ticks rather than by a clock, so a client that was itself paused does not
 //! wake up blaming every node. A wrong judgement costs time only.
 
 use rustc_hash::FxHashMap;
 
 use crate::ShardId;
-use crate::protocol::RequestId;
+use crate::protocol::{Request, RequestId};
 
 /// A node that owes us something is pinged after this many silent ticks.
 const PING_TICKS: u32 = 12;
@@ -46,6 +49,8 @@ const REDIAL_TICKS: u32 = 5;
 /// While nothing waits for that node, each failure adds half to the pause, up to this. Otherwise a
 /// dead rack would have every process of a large cluster dial hundreds of times a second.
 const MAX_BACKOFF_TICKS: u32 = 200;
+/// A connection that has carried only questions is closed after so many ticks without one.
+const UNUSED_TICKS: u32 = 500;
 
 /// What an open request lets us expect of its node.
 #[derive(Clone, Copy)]
@@ -62,6 +67,8 @@ pub(super) enum Expectation {
 pub(super) enum Step {
     Ping,
     HangUp,
+    /// The connection is of no more use, and nothing is wrong with it.
+    Close,
 }
 
 /// The watch that is kept on one node.
@@ -80,6 +87,9 @@ pub(super) struct NodeKeepalive {
     has_pinged: bool,
     /// Whether the present connection has been used for more than pings.
     has_requests: bool,
+    /// Whether it has carried calls or reads. It is then kept, because only its breaking would show
+    /// that the node was restored from a backup.
+    has_used_log: bool,
     silent_ticks: u32,
     /// The longest of its recent silences.
     usual_silence_ticks: u32,
@@ -152,6 +162,18 @@ impl NodeKeepalive {
         }
     }
 
+    /// Notes that something is sent on the connection.
+    pub fn note_sent(&mut self, request: &Request) {
+        self.has_used_log |= !matches!(request, Request::Ping | Request::Inquire(..));
+        if self.is_unused() {
+            self.silent_ticks = 0;
+        }
+    }
+
+    fn is_unused(&self) -> bool {
+        !self.has_used_log && self.allowance().is_none() && self.ping_ticks.is_none()
+    }
+
     /// Says whether the request was a feed.
     pub fn close(&mut self, id: RequestId) -> bool {
         let was_feed = self.feeds.remove(&id).is_some();
@@ -184,7 +206,7 @@ impl NodeKeepalive {
         let was_in_use = std::mem::take(&mut self.has_requests) && !self.is_suspect;
         let longer = self.backoff_ticks + self.backoff_ticks / 2 + 1;
         self.backoff_ticks = if self.is_suspect { longer.min(MAX_BACKOFF_TICKS) } else { 0 };
-        (self.has_pinged, self.usual_silence_ticks) = (false, 0);
+        (self.has_pinged, self.has_used_log, self.usual_silence_ticks) = (false, false, 0);
         (self.is_suspect, self.has_respite, self.ping_ticks) = (true, false, None);
         self.silent_ticks = PING_TICKS - REDIAL_TICKS;
         was_in_use
@@ -194,6 +216,9 @@ impl NodeKeepalive {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         self.ticks_since_pong = self.ticks_since_pong.saturating_add(1);
         self.suspect_ticks = self.suspect_ticks.saturating_add(self.is_suspect.into());
+        if self.silent_ticks >= UNUSED_TICKS && self.is_unused() {
+            return Some(Step::Close);
+        }
         let patience = self.patience();
         if let Some(age) = &mut self.ping_ticks {
             *age = (DEAF_FACTOR * MAX_PATIENCE_TICKS).min(*age + 1);
@@ -214,6 +239,7 @@ impl NodeKeepalive {
     pub fn stride(&self) -> Option<u32> {
         let (end, most) = match self.ping_ticks {
             Some(_) => (PING_TICKS + self.patience(), self.patience() / STEPS),
+            None if self.is_unused() => (UNUSED_TICKS, UNUSED_TICKS),
             None => (self.allowance()?, self.ticks_to_close_ping().max(1)),
         };
         Some(end.saturating_sub(self.silent_ticks).clamp(1, most))
@@ -266,6 +292,7 @@ mod tests {
     fn owing(debt: Expectation) -> NodeKeepalive {
         let mut vigil = NodeKeepalive::default();
         vigil.open(RequestId(1), debt);
+        vigil.note_sent(&Request::Unsubscribe(RequestId(1)));
         vigil
     }
 

@@ -221,6 +221,7 @@ impl Router {
     }
 
     pub fn send(&mut self, node: NodeId, request: Request) {
+        self.links.entry(node).or_default().note_sent(&request);
         self.outbox.push_back(Transmit::Send(node, request));
     }
 
@@ -256,13 +257,16 @@ impl Router {
             self.review_candidates();
         }
         let mut silent = Vec::new();
-        for (&node, link) in &mut self.links {
-            match link.tick() {
+        self.links.retain(|&node, link| {
+            let step = link.tick();
+            match step {
                 Some(Step::Ping) => self.outbox.push_back(Transmit::Send(node, Request::Ping)),
                 Some(Step::HangUp) => silent.push(node),
+                Some(Step::Close) => self.outbox.push_back(Transmit::HangUp(node)),
                 None => {}
             }
-        }
+            !matches!(step, Some(Step::Close))
+        });
         silent
     }
 

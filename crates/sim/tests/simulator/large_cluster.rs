@@ -1,6 +1,7 @@
 //! What keeps a large cluster's messages in step with its size. `simulate --crowd` runs larger
 //! ones.
 
+use tagline_log::protocol::NodeQuery;
 use tagline_log::{Order, ReadSpec, ShardId, Tag};
 use tagline_sim::{LargeCluster, Program, Shape, ms};
 
@@ -88,5 +89,20 @@ fn a_new_writer_needs_nothing_from_the_anchor_of_a_tag_that_its_shard_has_joined
     stage.client(second.user).session().join(guest, [shared]);
     stage.save(second, shared);
     stage.heal();
+    stage.finish();
+}
+
+#[test]
+fn a_connection_that_was_made_only_for_a_question_is_closed_and_does_not_count_as_lost() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.client(writer.user).session().inquire(NODES[2], NodeQuery::Status);
+    let connections = [1000, 10_000].map(|time_ms| {
+        stage.run_for(ms(time_ms));
+        stage.census()[&writer.user.into()].connections
+    });
+    assert_eq!(connections, [2, 1]);
+    let session = stage.client(writer.user).session();
+    assert!(session.connections_lost() == 0 && !session.is_suspect(NODES[2]));
     stage.finish();
 }

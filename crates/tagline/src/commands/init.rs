@@ -45,11 +45,15 @@ pub async fn create_cluster(contact: &Contact, timeout: Duration) -> anyhow::Res
     let (began, mut addresses) = (Instant::now(), contact.known_addresses());
     // Each attempt has its own id, since an earlier one may have reached a disk that is now absent.
     let mut offered_id = None;
+    // Each answer has the whole topology, so those that have joined are not asked again.
+    let mut joined = Answers::new();
     loop {
         let ask = async |address: &String| {
             (address.clone(), NodeInfo::ask(address.clone(), contact.credentials.clone()).await)
         };
-        let (answers, failure) = sort_out(join_all(addresses.iter().map(ask)).await);
+        let others = addresses.iter().filter(|&address| !joined.contains_key(address));
+        let (mut answers, failure) = sort_out(join_all(others.map(ask)).await);
+        answers.append(&mut joined);
         let named = founders(&answers);
         if !named.is_subset(&addresses) {
             addresses.extend(named);
@@ -86,9 +90,16 @@ pub async fn create_cluster(contact: &Contact, timeout: Duration) -> anyhow::Res
                 }
             }
         };
+        joined = members_of(offered_id, answers);
         ensure!(began.elapsed() < timeout, obstacle);
         sleep((began.elapsed() / 10).clamp(RETRY_PAUSE, LONGEST_PAUSE)).await;
     }
+}
+
+/// The answers of the nodes that are of the cluster with this id.
+fn members_of(id: Option<ClusterId>, mut answers: Answers) -> Answers {
+    answers.retain(|_, it| it.folder.owner().is_some_and(|owner| Some(owner.cluster.id) == id));
+    answers
 }
 
 /// The answers, and the reason why some node gave none, if there is one.
