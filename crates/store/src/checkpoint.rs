@@ -61,6 +61,8 @@ pub(super) struct Checkpointer {
     generation: u64,
     /// The copy of the manifest to write first.
     pub weaker_copy: u32,
+    /// The size of the last one that this opening has saved.
+    pub manifest_bytes: u64,
     saved_cut: Arc<StoreCheckpoint>,
     /// Unset until a cut of this opening is saved. Nothing is written before that, so a replay
     /// never meets a torn batch that has successors.
@@ -84,6 +86,7 @@ impl Checkpointer {
             disk_id: manifest.disk_id,
             generation: manifest.generation,
             weaker_copy,
+            manifest_bytes: 0,
             saved_cut: manifest.cut.clone(),
             saved_progress: None,
             witness: manifest.witness.clone(),
@@ -316,6 +319,7 @@ impl Store {
 
     pub(super) fn handle_saved(&mut self, manifest: &Manifest, len: u64) {
         let (cuts, cut) = (&mut self.cuts, &manifest.cut);
+        cuts.manifest_bytes = len;
         let cutting = cuts.cutting.take_if(|cutting| cutting.cut.number == cut.number);
         if cutting.is_some() {
             (cuts.saved_cut, cuts.saved_progress) = (cut.clone(), Some(cuts.last_cut_progress));

@@ -313,7 +313,8 @@ impl Store {
         if self.is_stuck() {
             return DiskSpace::Critical;
         }
-        self.folder.space(self.unwritten_bytes() + bytes, &self.config)
+        // The manifest has each shard's state, and every shard may have to log a new one before any trim.
+        self.folder.space(self.unwritten_bytes() + self.cuts.manifest_bytes + bytes, &self.config)
     }
 
     /// Whether a copy of another shard may grow by so many `bytes`, and still leave some room for producers.
