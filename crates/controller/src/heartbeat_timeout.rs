@@ -3,7 +3,7 @@
 //! A failure is sharp: some workers stop, and the rest are as punctual as ever. Overload is not:
 //! beats come a little late, then later, from all over. So patience is kept at a few times the
 //! lateness of the beats that do come, and stays ahead of an overload as that builds up, before any
-//! takeover has added to it. A false alarm raises it too. It wears off slowly.
+//! takeover has added to it. False alarms raise it too, unless they are all of one worker. It wears off slowly.
 
 use std::time::Duration;
 
@@ -19,12 +19,16 @@ const MARGIN: u32 = 3;
 const FALSE_ALARM: u32 = 4;
 /// Patience is halved after this long with nothing to raise it.
 const RELAX: Duration = Duration::from_secs(10);
+/// A false alarm is compared with the next for this long.
+const ALARM_MEMORY: Duration = Duration::from_secs(30);
 
 pub(super) struct HeartbeatTimeout {
     allowed: Duration,
     changed_at: Duration,
     /// The worst of the recent beats. One slow worker says nothing of the others, but two do.
     straggler: Option<Straggler>,
+    /// Who was last given up wrongly, and when that showed.
+    false_alarm: Option<(WorkerId, Duration)>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +40,7 @@ struct Straggler {
 
 impl HeartbeatTimeout {
     pub fn new(now: Duration) -> Self {
-        Self { allowed: LEAST, changed_at: now, straggler: None }
+        Self { allowed: LEAST, changed_at: now, straggler: None, false_alarm: None }
     }
 
     pub fn get(&self) -> Duration {
@@ -54,11 +58,23 @@ impl HeartbeatTimeout {
         }
     }
 
-    /// Notes a beat from a worker that was given up at that time, and under that patience.
-    pub fn note_return(&mut self, now: Duration, given_up_at: Duration, under: Duration) {
-        if now < given_up_at + FALSE_ALARM * under {
+    /// Notes a beat from a worker that was given up at that time, and under that patience. Says
+    /// whether both this false alarm and the last were its own.
+    pub fn note_return(
+        &mut self,
+        now: Duration,
+        id: WorkerId,
+        given_up_at: Duration,
+        under: Duration,
+    ) -> bool {
+        if now >= given_up_at + FALSE_ALARM * under {
+            return false;
+        }
+        let last = self.false_alarm.replace((id, now)).filter(|it| now < it.1 + ALARM_MEMORY);
+        if last.is_some_and(|it| it.0 != id) {
             self.raise(now, 2 * under);
         }
+        last.is_some_and(|it| it.0 == id)
     }
 
     pub fn tick(&mut self, now: Duration) {

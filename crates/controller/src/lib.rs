@@ -24,6 +24,8 @@ mod replica_placement;
 mod rescales;
 mod restore;
 pub mod retention;
+mod roll_call;
+mod slow_workers;
 mod spare_workers;
 mod stalls;
 pub mod startup;
@@ -49,10 +51,12 @@ use degraded_hosts::DegradedHosts;
 use disconnected_workers::DisconnectedWorkers;
 use hangs::Hangs;
 use last_heartbeat::LastHeartbeat;
-use liveness::Liveness;
+use liveness::{Arrival, Liveness};
 use policy_rollout::PolicyRollout;
 use replica_placement::ReplicaPlacer;
 use rescales::Rescales;
+use roll_call::RollCall;
+use slow_workers::SlowWorkers;
 use spare_workers::{SLOWING_DIVISOR, Spares};
 use stalls::Stalls;
 use task_placement::{PlacementInputs, Placer};
@@ -104,6 +108,9 @@ pub struct Controller {
     weights: Weights,
     sick_hosts: DegradedHosts,
     cut_workers: DisconnectedWorkers,
+    slow_workers: SlowWorkers,
+    /// While the controller is new.
+    roll_call: Option<RollCall>,
     names: BTreeMap<String, WorkerId>,
     words: BTreeMap<WorkerId, LastHeartbeat>,
     held: BTreeMap<WorkerId, Held>,
@@ -139,6 +146,8 @@ impl Controller {
             healer: ReplicaPlacer::new(now),
             sick_hosts: DegradedHosts::default(),
             cut_workers: DisconnectedWorkers::default(),
+            slow_workers: SlowWorkers::default(),
+            roll_call: Some(RollCall::new(now)),
             words: BTreeMap::new(),
             held: BTreeMap::new(),
             last_beats: BTreeMap::new(),
@@ -156,6 +165,11 @@ impl Controller {
         let mut controller = Self::new(now, catalog);
         controller.scribe.inherit_run(run_bytes);
         controller
+    }
+
+    /// Notes when its node was elected, which was before it read the catalog. Call it before any beat.
+    pub fn note_election(&mut self, at: Duration) {
+        self.roll_call = Some(RollCall::new(at));
     }
 
     /// Begins a branch of the topology, unless this process has before. A restore restarts every
@@ -316,7 +330,13 @@ impl Controller {
         }
         let is_alive = |&node| self.healer.is_alive(self.scribe.ahead(), node);
         let misses_any = beat.missed_nodes.iter().any(is_alive);
-        if self.liveness.heard(now, id, interval)
+        self.roll_call.iter_mut().for_each(|it| it.handle_worker(beat));
+        let arrival = self.liveness.heard(now, id, interval);
+        // The comings and goings of one that gets no tasks must not keep the others from settling.
+        let is_back = arrival != Arrival::Usual && !self.slow_workers.contains(id);
+        let is_flapping = arrival == Arrival::Flapping;
+        if is_back
+            | self.slow_workers.handle_beat(now, id, beat.paused_ms, is_flapping, self.words.len())
             | self.cut_workers.handle_beat(now, id, misses_any)
         {
             self.stir(now);
@@ -357,6 +377,7 @@ impl Controller {
                 self.scribe.stage([Change::Node(beat.id, Arc::new(node))]);
             }
             self.stalls.handle_node(now, beat);
+            self.roll_call.iter_mut().for_each(|it| it.handle_node(self.scribe.ahead(), beat));
             let settled = self.healer.handle_beat(self.scribe.ahead(), beat);
             self.scribe.stage(settled);
             for &(shard, checked, newer) in &beat.milestones {
@@ -395,6 +416,14 @@ impl Controller {
 
     /// Lets time pass. Call it every [`TICK`].
     pub fn handle_tick(&mut self, now: Duration) {
+        self.roll_call.take_if(|it| it.is_over(now));
+        if let Some(roll_call) = &self.roll_call {
+            let lost = roll_call.lost(now, self.scribe.ahead(), self.beat_interval(now));
+            lost.into_iter().for_each(|id| self.liveness.note_lost_machine(id));
+        }
+        if self.slow_workers.handle_tick(now) {
+            self.stir(now);
+        }
         let lost = self.liveness.tick(now);
         if !lost.is_empty() {
             let ids = Vec::from_iter(lost.iter().map(|it| it.0));
@@ -409,7 +438,11 @@ impl Controller {
             lost.iter().for_each(|&id| self.hangs.forget(id));
             lost.iter().for_each(|&id| _ = self.spares.remove(id));
             lost.iter().for_each(|&id| _ = self.cut_workers.forget(id));
-            self.stir(now);
+            lost.iter().for_each(|&id| self.slow_workers.note_silent(id));
+            self.place_at = Some(now);
+            if !lost.iter().all(|&id| self.slow_workers.contains(id)) {
+                self.stir(now);
+            }
         }
         self.prompt(now);
         self.replies.extend(self.enforcement.handle_tick(now, self.roll.saved()));
@@ -480,7 +513,7 @@ impl Controller {
     /// Whether another worker could take over a task that this one runs.
     fn has_heirs(&self, now: Duration, id: WorkerId) -> bool {
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
-        let (hung, (sick_hosts, cut_workers)) = (&BTreeMap::new(), Default::default());
+        let (hung, (sick_hosts, avoided_workers)) = (&BTreeMap::new(), Default::default());
         let scene = PlacementInputs {
             now,
             catalog,
@@ -488,7 +521,7 @@ impl Controller {
             words,
             hung,
             sick_hosts,
-            cut_workers,
+            avoided_workers,
             calm: false,
         };
         let mut jobs = self.roll.jobs_run_by(id).into_iter().filter_map(|it| catalog.jobs.get(&it));
@@ -530,9 +563,18 @@ impl Controller {
         let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
         let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
         let sick_hosts = self.sick_hosts.avoided(catalog);
-        let cut_workers = self.cut_workers.avoided(words.keys().copied());
-        let scene =
-            PlacementInputs { now, catalog, liveness, words, hung, sick_hosts, cut_workers, calm };
+        let mut avoided_workers = self.cut_workers.avoided(words.keys().copied());
+        avoided_workers.extend(self.slow_workers.avoided());
+        let scene = PlacementInputs {
+            now,
+            catalog,
+            liveness,
+            words,
+            hung,
+            sick_hosts,
+            avoided_workers,
+            calm,
+        };
         let mut changes = self.placer.place(&scene, &self.weights);
         for (&task, _) in hung.iter().filter(|&(_, &is_culprit)| is_culprit) {
             if changes.iter().any(|it| matches!(it, Change::Assign(given, ..) if *given == task)) {

@@ -36,7 +36,20 @@ pub(crate) enum WorkerState {
     Down(Duration),
 }
 
+/// What a beat says of its worker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    /// It was up.
+    Usual,
+    /// It was awaited, or had been given up.
+    Back,
+    /// It is back soon after it was given up, as it was the last time that happened to any worker.
+    Flapping,
+}
+
 struct Watch {
+    /// Whether it is awaited on a machine that is [known to be lost](super::roll_call).
+    is_on_lost_machine: bool,
     standing: WorkerState,
     /// When its next beat should come.
     expected: Duration,
@@ -49,7 +62,13 @@ struct Watch {
 impl Watch {
     fn awaited(now: Duration) -> Self {
         let standing = WorkerState::Awaited;
-        Self { standing, expected: now, hung_up: None, given_up_under: Duration::ZERO }
+        Self {
+            is_on_lost_machine: false,
+            standing,
+            expected: now,
+            hung_up: None,
+            given_up_under: Duration::ZERO,
+        }
     }
 
     /// When it is given up, if no beat is late before `excused_until`.
@@ -73,6 +92,7 @@ pub(crate) struct Liveness {
     deaf_at: Duration,
     ticked: Duration,
     patience: HeartbeatTimeout,
+    has_found_lost_machine: bool,
 }
 
 impl Liveness {
@@ -84,6 +104,7 @@ impl Liveness {
             deaf_at: now,
             ticked: now,
             patience: HeartbeatTimeout::new(now),
+            has_found_lost_machine: false,
         }
     }
 
@@ -109,26 +130,43 @@ impl Liveness {
             .is_some_and(|it| matches!(it.standing, WorkerState::Up(_)) && is_fresh(it))
     }
 
-    /// Notes a beat, whose successor should come in `interval`. Says whether the worker is back.
-    pub fn heard(&mut self, now: Duration, id: WorkerId, interval: Duration) -> bool {
+    /// Notes a beat, whose successor should come in `interval`.
+    pub fn heard(&mut self, now: Duration, id: WorkerId, interval: Duration) -> Arrival {
         self.doubt_self(now);
         // Workers that are all known to be late can also all be silent for longer, by chance.
         let silence = (self.patience() / 4).clamp(WITNESS, 2 * WITNESS);
         (self.heard_at, self.deaf_at) = (now, now + interval + silence);
         let watch = self.workers.entry(id).or_insert(Watch::awaited(now));
-        match watch.standing {
-            WorkerState::Down(at) => self.patience.note_return(now, at, watch.given_up_under),
-            _ => {
-                let lateness = now.saturating_sub(watch.expected.max(self.excused_until));
-                self.patience.note_beat(now, id, lateness);
+        let lateness = now.saturating_sub(watch.expected.max(self.excused_until));
+        let arrival = match watch.standing {
+            WorkerState::Down(at) => {
+                let is_repeat = self.patience.note_return(now, id, at, watch.given_up_under);
+                if is_repeat { Arrival::Flapping } else { Arrival::Back }
             }
-        }
-        (watch.expected, watch.hung_up) = (now + interval, None);
-        let back = !matches!(watch.standing, WorkerState::Up(_));
-        if back {
+            standing => {
+                self.patience.note_beat(now, id, lateness);
+                if standing == WorkerState::Awaited { Arrival::Back } else { Arrival::Usual }
+            }
+        };
+        (watch.expected, watch.hung_up, watch.is_on_lost_machine) = (now + interval, None, false);
+        if arrival != Arrival::Usual {
             watch.standing = WorkerState::Up(now);
         }
-        back
+        arrival
+    }
+
+    /// Has a worker given up at the next tick, unless it has been heard.
+    pub fn note_lost_machine(&mut self, id: WorkerId) {
+        if let Some(watch) =
+            self.workers.get_mut(&id).filter(|it| it.standing == WorkerState::Awaited)
+        {
+            (watch.is_on_lost_machine, self.has_found_lost_machine) = (true, true);
+        }
+    }
+
+    /// If so, the living workers that have tasks have all had the time to call.
+    pub fn has_found_lost_machine(&self) -> bool {
+        self.has_found_lost_machine
     }
 
     /// Notes that a worker cannot have sent its next beat before now.
@@ -159,7 +197,8 @@ impl Liveness {
         let (patience, mut lost) = (self.patience(), Vec::new());
         for (&id, watch) in &mut self.workers {
             let is_missed = watch.hung_up.is_some() || self.heard_at >= watch.expected + WITNESS;
-            let overdue = is_missed && now >= watch.due(self.excused_until, patience);
+            let overdue = watch.is_on_lost_machine
+                || is_missed && now >= watch.due(self.excused_until, patience);
             if overdue && !matches!(watch.standing, WorkerState::Down(_)) {
                 (watch.standing, watch.given_up_under) = (WorkerState::Down(now), patience);
                 lost.push(id);

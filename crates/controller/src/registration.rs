@@ -52,6 +52,7 @@ impl Controller {
         tracing::info!(worker = %id, name = worker.name, rack = worker.rack, "a worker has joined");
         self.names.insert(worker.name.clone(), id);
         self.liveness.forget(id);
+        self.slow_workers.forget(id);
         self.scribe.stage(arrival);
         Some(id)
     }
@@ -87,6 +88,7 @@ impl Controller {
         self.spares.remove(id);
         self.hangs.forget(id);
         self.cut_workers.forget(id);
+        self.slow_workers.forget(id);
         self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
         self.liveness.forget(id);
         self.roll.forget(id);

@@ -77,7 +77,10 @@ impl Moves {
                 continue;
             }
             let others = |&it: &WorkerId| it != from && !scene.is_draining(it);
-            let to = near.best(seat, pool).filter(others);
+            let is_ready = |&it: &WorkerId| pool.contains(it) && scene.follows(it, seat.task);
+            let ready = seat.standbys.iter().copied().filter(others).find(is_ready);
+            let to =
+                ready.filter(|_| scene.is_unfit(from)).or(near.best(seat, pool).filter(others));
             match to.or_else(|| pool.lightest_first().find(others)) {
                 Some(to) => wanted.push(book(seat, from, to, pool)),
                 // With nowhere to warm up, a new revision starts cold.

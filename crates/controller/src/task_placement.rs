@@ -38,8 +38,8 @@ pub(crate) struct PlacementInputs<'a> {
     pub hung: &'a BTreeMap<TaskId, bool>,
     /// The machines whose workers count as draining.
     pub sick_hosts: BTreeSet<&'a str>,
-    /// Workers that count as draining because they cannot reach some node.
-    pub cut_workers: BTreeSet<WorkerId>,
+    /// Workers that count as draining because they are slow, or cannot reach some node.
+    pub avoided_workers: BTreeSet<WorkerId>,
     /// Whether workers have stopped coming and going.
     pub calm: bool,
 }
@@ -129,9 +129,13 @@ impl PlacementInputs<'_> {
     }
 
     pub fn is_draining(&self, worker: WorkerId) -> bool {
+        self.catalog.draining.contains(&worker.0) || self.is_unfit(worker)
+    }
+
+    /// Whether events are delayed for as long as the worker has tasks.
+    pub fn is_unfit(&self, worker: WorkerId) -> bool {
         let host = || self.catalog.workers.get(&worker).map(|worker| worker.host.as_str());
-        self.catalog.draining.contains(&worker.0)
-            || self.cut_workers.contains(&worker)
+        self.avoided_workers.contains(&worker)
             || !self.sick_hosts.is_empty() && host().is_some_and(|it| self.sick_hosts.contains(it))
     }
 
@@ -174,7 +178,7 @@ impl PlacementInputs<'_> {
     fn candidates(&self, job: &Job) -> Vec<WorkerId> {
         let mut per_rack = BTreeMap::new();
         let mut ranked = Vec::new();
-        let mut gathered = false;
+        let mut gathered = self.liveness.has_found_lost_machine();
         for (&id, worker) in &self.catalog.workers {
             if let WorkerState::Up(since) = self.liveness.standing(id)
                 && self.can_take(id, job)

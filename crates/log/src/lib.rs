@@ -17,6 +17,7 @@ pub mod net;
 mod node_memory;
 mod offset_gaps;
 pub mod packed_slices;
+pub mod pauses;
 mod position;
 pub mod protocol;
 pub mod read_index;

@@ -57,8 +57,9 @@ pub enum Symptom {
     /// Its answers to Kafka clients were not delivered, and none has reached it since.
     #[error("Kafka clients cannot reach it")]
     UnreachableByClients,
-    /// Its host withholds CPU time, and its commits take several times as long as theirs.
-    #[error("its host withholds CPU time and its commits are slow")]
+    /// It is [often paused](crate::pauses). Or its host withholds CPU time, and its commits take
+    /// several times as long as theirs.
+    #[error("it gets too little CPU time")]
     StarvedOfCpu,
 }
 

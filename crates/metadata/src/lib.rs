@@ -12,6 +12,7 @@ mod entry;
 mod input_report;
 pub mod lag;
 mod partitioning;
+mod pause_probe;
 pub mod protocol;
 mod reach;
 mod reassignment;

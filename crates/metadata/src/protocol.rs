@@ -159,6 +159,9 @@ pub struct WorkerHeartbeat {
     pub reports: Vec<(TaskId, TaskReport)>,
     /// The nodes that its tasks have [missed](TaskReport::missed_nodes), until it reaches them again.
     pub missed_nodes: BTreeSet<NodeId>,
+    /// Its [`PauseMeter`](tagline_log::pauses::PauseMeter)'s reading, unless it is too idle to take one.
+    #[serde(with = "tagline_log::FieldSince::<22>")]
+    pub paused_ms: Option<u16>,
 }
 
 /// A log node's sign of life.

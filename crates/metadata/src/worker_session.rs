@@ -18,6 +18,7 @@ use tagline_log::{CallId, Contact, Event, NodeId, Session, ShardId, Transport};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::pause_probe::PauseProbe;
 use crate::protocol::{MAX_REQUEST_BYTES, SLOW_BEAT, decode, encode};
 use crate::{
     AssignedTask, AssignedTasks, HandoverStep, Hang, JobId, Phase, Reply, Request, TaskId,
@@ -73,6 +74,7 @@ pub struct WorkerSession {
     has_progress: bool,
     /// When a beat last had such news.
     busy_at: Duration,
+    pauses: PauseProbe,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
     /// The same even if it is slow, unless the connection has broken since.
@@ -118,6 +120,7 @@ impl WorkerSession {
             has_new_hang: false,
             has_progress: false,
             busy_at: now,
+            pauses: PauseProbe::default(),
             controller: None,
             connected: None,
             reconnections: None,
@@ -262,9 +265,11 @@ impl WorkerSession {
 
     /// Sends what is due. Call it after every event, and by the time that it returns.
     pub fn poll(&mut self, now: Duration, session: &mut Session) -> Duration {
+        let is_busy = !self.reports.is_empty() && now < self.busy_at + IDLE_AFTER;
+        let probe_at = self.pauses.poll(now, is_busy);
         let alarm = self.controller.and_then(|node| self.keep_in_touch(now, node, session));
         let alarm = alarm.unwrap_or_else(|| self.search(now, session));
-        self.leave_at.map_or(alarm, |at| at.min(alarm))
+        self.leave_at.into_iter().chain(probe_at).fold(alarm, Duration::min)
     }
 
     /// Beats at the controller, and says when its answer is overdue, unless it is already.
@@ -357,6 +362,7 @@ impl WorkerSession {
             jobs: self.fingerprints.iter().map(|(&id, &fingerprint)| (id, fingerprint)).collect(),
             reports: self.abridged_reports(node),
             missed_nodes: self.missed_nodes.clone(),
+            paused_ms: self.pauses.paused_ms().filter(|_| self.duties.format >= 22),
         };
         let question = NodeQuery::Owner(encode(&Request::Worker(beat)));
         let call = session.linger(node, question);

@@ -186,6 +186,9 @@ impl Context {
         let period = TICK * PERIOD_TICKS as u32;
         let busy_bytes = self.tuning.busy_bytes_per_second as f64 * period.as_secs_f64();
         self.health.load.end_period(self.store.usage().written_bytes, busy_bytes as u64);
+        if self.topology.format() >= 22 {
+            self.health.vitals.paused_ms = self.health.pauses.meter.paused_ms();
+        }
         self.health.end_period(self.ticks, &vitals);
     }
 

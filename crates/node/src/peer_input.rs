@@ -1,5 +1,7 @@
 //! What a node does with its peers' messages, and with news of its connections to them.
 
+use std::time::Duration;
+
 use tagline_log::{NodeId, Route};
 
 use crate::Node;
@@ -114,6 +116,11 @@ impl Node {
     /// Notes how much of the CPU time that the node's machine asks for is withheld by its host. Only a hint too.
     pub fn handle_withheld_cpu(&mut self, percent: u16) {
         self.context.health.vitals.withheld_cpu_percent = percent;
+    }
+
+    /// Notes how much CPU time the node's thread has used so far, just before a tick. Only a hint too.
+    pub fn handle_cpu_time(&mut self, used: Duration) {
+        self.context.health.pauses.cpu_time = used;
     }
 
     /// Notes that a peer's live connection has closed. Only a hint, which hastens an election.

@@ -25,7 +25,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::client_budget::{self, Holding, subscription_bytes};
 use crate::events::{DriverEvent, Presence, Question};
-use crate::helper_threads::{HelperThreads, LoadMeter};
+use crate::helper_threads::{HelperThreads, LoadMeter, thread_cpu_time};
 use crate::io_threads::IoThreads;
 use crate::link_monitor::LinkMonitor;
 use crate::listener::{PortListener, report};
@@ -288,6 +288,7 @@ impl Driver {
         assert!(!self.io.is_broken(), "a disk thread has died");
         self.link_monitor.handle_tick(&mut self.node);
         self.load_meter.handle_tick(&self.helpers);
+        self.node.handle_cpu_time(thread_cpu_time());
         self.node.handle_tick();
         if *self.wiring.lacks_controller.borrow() {
             self.node.introduce_itself();

@@ -162,10 +162,15 @@ impl LoadMeter {
     }
 }
 
+/// How long this thread has run.
+pub(crate) fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 /// How long this thread has run since it last asked.
 fn take_cpu_time_ns() -> u64 {
     thread_local!(static TAKEN: Cell<Duration> = const { Cell::new(Duration::ZERO) });
-    let total = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let total = thread_cpu_time();
     total.saturating_sub(TAKEN.replace(total)).as_nanos() as u64
 }
 

@@ -53,6 +53,7 @@ impl CatalogLog {
     ) -> Self {
         let (id, home) = (WriterId::CONTROL, ShardId::CONTROL);
         let spec = WriterSpec { id, home, claim: term, reserved: true };
+        let elected_at = epoch.elapsed();
         loop {
             if let Ok(writer) = client.writer(spec).await
                 && let Some((mut catalog, run)) = inherit(&client, &cluster, &writer).await
@@ -67,6 +68,7 @@ impl CatalogLog {
                     None => Controller::new(epoch.elapsed(), catalog),
                 };
                 recovery.into_iter().for_each(|branch| controller.branch_after_recovery(branch));
+                controller.note_election(elected_at);
                 controller.offer_decoy_key(rand::random());
                 later.iter().for_each(|it| controller.adopt_milestones(it));
                 return Self {

@@ -117,7 +117,15 @@ impl Agent {
             publisher,
         ));
         let admin = Admin::new(client.clone());
-        tasks.spawn(beat(admin, server.id(), node, catalog.clone(), in_touch, was_heard));
+        tasks.spawn(beat(
+            admin,
+            server.id(),
+            node,
+            catalog.clone(),
+            leading.clone(),
+            in_touch,
+            was_heard,
+        ));
         tasks.spawn(commit_points::tell_log(
             client.clone(),
             server.id(),
@@ -181,11 +189,13 @@ async fn shape_log(server: Server, client: Client, mut catalog: watch::Receiver<
 }
 
 /// Beats for ever, and tells whether the controller has answered the last beat, and whether one ever has.
+/// A change in what the node leads is told at once, since it may [show a lost machine](crate::roll_call).
 async fn beat(
     admin: Admin,
     id: NodeId,
     node: Node,
     catalog: watch::Receiver<Catalog>,
+    mut leading: Leading,
     is_in_touch: watch::Sender<bool>,
     was_heard: Arc<AtomicBool>,
 ) {
@@ -195,18 +205,34 @@ async fn beat(
         last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
         let memory_bytes = node.memory_bytes.filter(|_| catalog.borrow().format() >= 22);
         let node = Node { memory_bytes, ..node.clone() };
-        let delivered =
-            timeout(BEAT, send_beat(&admin, &mut controller, &mut last, &mut offers, id, &node))
-                .await;
-        let is_noted = delivered == Ok(Some(Reply::Noted));
+        leading.mark_unchanged();
+        let known = controller;
+        let sent = send_beat(&admin, &mut controller, &mut last, &mut offers, id, &node);
+        let is_noted = tokio::select! {
+            biased;
+            reply = sent => reply == Some(Reply::Noted),
+            _ = timeout(BEAT, replaced(admin.client(), known)) => false,
+        };
         is_in_touch.send_replace(is_noted);
         if is_noted {
             was_heard.store(true, Ordering::Relaxed);
-            sleep(BEAT).await;
+            if let Ok(Err(_stopped)) = timeout(BEAT, leading.changed()).await {
+                return;
+            }
             continue;
         }
         (controller, last) = (None, None);
         sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Ends when the log's client has heard of another leader of the control shard than the `known` one.
+async fn replaced(client: &Client, known: Option<NodeId>) {
+    loop {
+        sleep(crate::TICK).await;
+        if known.is_some() && client.presumed_leader(ShardId::CONTROL).await != known {
+            return;
+        }
     }
 }
 

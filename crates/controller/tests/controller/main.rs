@@ -11,6 +11,7 @@ mod restores;
 mod rollouts;
 mod shards;
 mod size;
+mod slow_and_lost_machines;
 mod tasks;
 mod ticks;
 mod users;

@@ -40,6 +40,7 @@ pub struct Process {
     pub figures: BTreeMap<TaskId, TaskReport>,
     /// The nodes that it cannot reach.
     pub missed_nodes: BTreeSet<NodeId>,
+    pub paused_ms: Option<u16>,
     version: u64,
     waiting: Option<Asker>,
 }
@@ -322,12 +323,13 @@ impl World {
             jobs,
             reports,
             missed_nodes: process.missed_nodes.clone(),
+            paused_ms: process.paused_ms,
         };
         self.controller.handle_worker(self.now, asker, &beat);
     }
 
     /// The first living replica of each shard leads it, and has already changed its voters.
-    fn beat_nodes(&mut self) {
+    pub fn beat_nodes(&mut self) {
         for (id, node) in self.live_nodes.clone() {
             let led = self.catalog.shards.iter().filter(|(_, place)| {
                 place.replicas.iter().find(|it| self.live_nodes.contains_key(it)) == Some(&id)

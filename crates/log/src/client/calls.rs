@@ -152,10 +152,16 @@ impl Session {
         if matches!(purpose, Purpose::Fence(writer) if !self.writers.contains_key(writer)) {
             return self.cancel(id);
         }
+        let may_hedge =
+            matches!(purpose, Purpose::Fence(_)) || matches!(operation, Operation::Query(_));
         let (shard, operation) = (*shard, operation.clone());
         match self.router.leader(shard) {
             Some(node) => {
-                self.attempt(node, Work::Call(id), |at| Request::Call(at, shard, operation));
+                let attempt =
+                    self.attempt(node, Work::Call(id), |at| Request::Call(at, shard, operation));
+                if may_hedge {
+                    self.hedge(node, attempt);
+                }
             }
             None => self.retry(Work::Call(id), false),
         }

@@ -285,6 +285,12 @@ impl Client {
         topology.await.unwrap_or_default()
     }
 
+    /// See [`Session::leader`]. It asks nobody.
+    pub async fn presumed_leader(&self, shard: ShardId) -> Option<NodeId> {
+        let leader = self.request(move |task, caller| _ = caller.send(task.session.leader(shard)));
+        leader.await.unwrap_or_default()
+    }
+
     /// Takes `topology` if it is newer.
     pub fn learn(&self, topology: Topology) {
         self.run(move |task| task.session.learn(&topology));

@@ -38,6 +38,7 @@ const TICKS_PER_PING: u32 = 3;
 /// that is longer. Each time, the wait doubles, so that a very slow network still works.
 const PATIENCE_TICKS: u32 = 20;
 const MAX_PATIENCE_TICKS: u32 = 320;
+const ROUND_TRIPS: u32 = 4;
 /// A closely watched node that goes on pushing may leave a ping unanswered so many times as long.
 const DEAF_FACTOR: u32 = 3;
 /// The wait for a node that has only [lingering](super::Session::linger) questions, or none.
@@ -127,6 +128,20 @@ impl NodeKeepalive {
         is_due
     }
 
+    /// Says whether to send a ping that is not due yet. The node gets no less time for it than for others.
+    pub fn begin_ping(&mut self) -> bool {
+        let is_due = self.ping_ticks.is_none();
+        if is_due {
+            (self.has_pinged, self.ping_ticks) = (true, Some(0));
+            self.silent_ticks = self.silent_ticks.min(PING_TICKS);
+        }
+        is_due
+    }
+
+    pub fn round_trip_ticks(&self) -> u32 {
+        self.slowness_ticks / ROUND_TRIPS
+    }
+
     /// Has its feeds watched as closely as can be afforded, if so many nodes feed the session.
     pub fn watch_closely(&mut self, feeding_nodes: usize) {
         let affordable = TICKS_PER_PING * feeding_nodes as u32;
@@ -191,7 +206,7 @@ impl NodeKeepalive {
         self.usual_silence_ticks = self.silent_ticks.max(usual - usual.div_ceil(SILENCE_DECAY));
         (self.silent_ticks, self.suspect_ticks, self.has_respite) = (0, 0, is_pong);
         if let Some(round_trip_ticks) = self.ping_ticks.take_if(|_| is_pong) {
-            self.slowness_ticks = 4 * round_trip_ticks;
+            self.slowness_ticks = ROUND_TRIPS * round_trip_ticks;
         }
         // That round trip may have been the end of an outage, so another is timed.
         let is_due = std::mem::take(&mut self.is_suspect) && self.ping_ticks.is_none();

@@ -9,6 +9,7 @@ mod congestion;
 pub(crate) mod discovery;
 mod driver;
 mod handle;
+mod hedges;
 mod interval;
 mod keepalive;
 mod merge;

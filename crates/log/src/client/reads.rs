@@ -7,7 +7,7 @@ use super::keepalive::Expectation;
 use super::merge::Merge;
 use super::session::Work;
 use super::{Batch, Event, ReadError, ReadKey, ReadSpec, Session, Source};
-use crate::protocol::{Delivery, EndReason, Request};
+use crate::protocol::{Delivery, EndReason, Request, RequestId};
 use crate::{Command, NodeId, ShardId, Slice};
 
 impl Session {
@@ -79,6 +79,7 @@ impl Session {
         let id = self.router.open_as(node, debt, |id| Request::Subscribe(id, subscription));
         merge.inlets.get_mut(&shard).expect("just resumed").subscription = Some((node, id));
         self.attempts.insert(id, (node, work));
+        self.hedge(node, id);
     }
 
     pub(super) fn handle_delivery(
@@ -132,11 +133,21 @@ impl Session {
         let stranded = live.filter_map(|(&read, merge)| {
             Some((read, merge.inlets.get(&shard)?.subscription.filter(|it| it.0 != leader)?))
         });
-        for (read, (node, id)) in BTreeMap::from_iter(stranded) {
-            self.finish(id);
-            self.router.send(node, Request::Unsubscribe(id));
-            self.resubscribe(read, shard, true);
+        for (read, subscription) in BTreeMap::from_iter(stranded) {
+            self.move_subscription(read, shard, subscription);
         }
+    }
+
+    /// Ends a subscription, and makes it again at once wherever it now belongs.
+    pub(super) fn move_subscription(
+        &mut self,
+        read: ReadKey,
+        shard: ShardId,
+        (node, id): (NodeId, RequestId),
+    ) {
+        self.finish(id);
+        self.router.send(node, Request::Unsubscribe(id));
+        self.resubscribe(read, shard, true);
     }
 
     pub(super) fn resubscribe(&mut self, read: ReadKey, shard: ShardId, at_once: bool) {

@@ -167,13 +167,31 @@ impl Router {
     }
 
     fn try_next(&mut self, shard: ShardId, failed: Option<NodeId>) -> Option<NodeId> {
+        let holders = Vec::from_iter(self.topology.shards.get(&shard)?.holders());
+        holders.into_iter().for_each(|node| self.hasten_redial(node));
+        let next = self.holder_after(shard, failed)?;
+        self.leaders.insert(shard, next);
+        Some(next)
+    }
+
+    /// The next usable replica in order of preference, and so on around.
+    pub fn holder_after(&self, shard: ShardId, failed: Option<NodeId>) -> Option<NodeId> {
         let mut nodes: Vec<_> = self.topology.shards.get(&shard)?.holders().collect();
         let tried = nodes.iter().position(|&node| Some(node) == failed).map_or(0, |at| at + 1);
         nodes.rotate_left(tried);
-        nodes.iter().for_each(|&node| self.hasten_redial(node));
-        let next = nodes.into_iter().find(|&node| self.is_usable(node))?;
-        self.leaders.insert(shard, next);
-        Some(next)
+        nodes.into_iter().find(|&node| self.is_usable(node))
+    }
+
+    /// Pings a node now, unless a ping is on its way.
+    pub fn ping(&mut self, node: NodeId) {
+        if self.links.entry(node).or_default().begin_ping() {
+            self.send(node, Request::Ping);
+        }
+    }
+
+    /// How long the node's last ping took.
+    pub fn round_trip_ticks(&self, node: NodeId) -> u32 {
+        self.links.get(&node).map_or(0, NodeKeepalive::round_trip_ticks)
     }
 
     fn hasten_redial(&mut self, node: NodeId) {

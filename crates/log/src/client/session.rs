@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::backoff::Backoff;
 use super::calls::Call;
 use super::congestion::Congestion;
+use super::hedges::Hedges;
 use super::merge::Merge;
 use super::pipeline::Pipeline;
 use super::router::Router;
@@ -43,11 +44,12 @@ pub struct Session {
     pub(super) ready: Vec<Work>,
     pub(super) parked: Backoff,
     pub(super) congestion: Congestion,
+    pub(super) hedges: Hedges,
     pub(super) events: VecDeque<Event>,
     pub(super) seen: Stamp,
     pub(super) rng: SmallRng,
     last_key: u64,
-    ticks: u64,
+    pub(super) ticks: u64,
     refreshed_tick: u64,
     wants_search: bool,
 }
@@ -76,6 +78,7 @@ impl Session {
             ready: Vec::new(),
             parked: Backoff::default(),
             congestion: Congestion::default(),
+            hedges: Hedges::default(),
             events: VecDeque::new(),
             seen: Stamp::ZERO,
             rng: SmallRng::seed_from_u64(seed),
@@ -167,8 +170,10 @@ impl Session {
     /// How many ticks may come at once, if there is a limit. Only the last of them can lead to
     /// anything.
     pub fn stride(&self) -> Option<u32> {
-        let retry = self.parked.next_due().map(|due| due.saturating_sub(self.ticks).max(1) as u32);
-        retry.into_iter().chain(self.router.stride()).min()
+        let due = self.parked.next_due().into_iter().chain(self.hedges.next_due());
+        due.map(|due| due.saturating_sub(self.ticks).max(1) as u32)
+            .chain(self.router.stride())
+            .min()
     }
 
     /// The next thing to do on the network. Appends made since the last call travel together.
@@ -195,6 +200,7 @@ impl Session {
 
     /// The same, without taking it for a sign of life.
     pub(crate) fn dispatch(&mut self, node: NodeId, response: Response) {
+        self.settle_hedges(node);
         match response {
             Response::Pong => {}
             Response::Leading(shard) => self.handle_new_leader(shard, node),
@@ -241,6 +247,7 @@ impl Session {
     pub fn handle_disconnect(&mut self, node: NodeId) {
         let lost_before = self.connections_lost();
         self.router.lost(node);
+        self.hedges.forget(node);
         if self.connections_lost() != lost_before {
             self.end_calls_while_connected();
             self.restart_joins();
@@ -276,6 +283,7 @@ impl Session {
         for node in self.router.tick() {
             self.hang_up(node);
         }
+        self.tick_hedges();
         let due = self.parked.take_due(self.ticks);
         if !due.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
             self.refreshed_tick = self.ticks;
@@ -320,7 +328,7 @@ impl Session {
     }
 
     /// The shard that work is for, unless it is for a node or has been given up.
-    fn shard_of(&self, work: Work) -> Option<ShardId> {
+    pub(super) fn shard_of(&self, work: Work) -> Option<ShardId> {
         match work {
             Work::Call(call) => self.calls.get(&call).map(|it| it.shard),
             Work::Writer(writer) => self.writers.get(&writer).map(|it| it.spec.home),

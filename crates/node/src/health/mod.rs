@@ -6,6 +6,7 @@
 //! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
 //! A node that is very busy is not found sick for its syncs or its packets. It is if its host withholds
 //! CPU time, and its commits are far slower than its peers'.
+//! So is one that is [often kept from running](tagline_log::pauses), for whatever reason.
 //! A node whose disk hangs is of no use as a leader, so it gives way whoever else is sick.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
@@ -17,18 +18,21 @@
 mod commit_time;
 mod load;
 mod packet_loss;
+mod pauses;
 mod sync_time;
 
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::pauses::{absence, can_spare_another, is_slow_alone};
 use tagline_log::{NodeId, Symptom, TICK};
 use tagline_store::StoreReadId;
 
 use self::commit_time::CommitTime;
 use self::load::Load;
 use self::packet_loss::{LOSSY_PER_MILLE, PacketLoss};
+use self::pauses::Pauses;
 use self::sync_time::SyncTime;
 
 /// A node takes its vitals, and judges them, this often.
@@ -111,6 +115,9 @@ pub(crate) struct HealthReport {
     pub withheld_cpu_percent: u16,
     /// The mean commit of the shards that it leads.
     commit_ms: u16,
+    /// Its [`PauseMeter`](tagline_log::pauses::PauseMeter)'s reading.
+    #[serde(with = "tagline_log::FieldSince::<22>")]
+    pub paused_ms: u16,
 }
 
 #[derive(Default)]
@@ -119,6 +126,7 @@ pub(crate) struct Health {
     pub packet_loss: PacketLoss,
     pub commit_time: CommitTime,
     pub load: Load,
+    pub pauses: Pauses,
     pub clients: ClientContact,
     pub vitals: HealthReport,
     /// The peer whose link loses packets, while it is not known which end is to blame.
@@ -260,7 +268,16 @@ impl Health {
             && (is_better(SLOW_SYNC_MS, |node| node.sync_ms)
                 || is_better(LOSSY_PER_MILLE, |node| node.loss_per_mille));
         self.better_periods = if is_better { self.better_periods.saturating_add(1) } else { 0 };
-        self.conclude(tick, found);
+        let is_paused = self.is_paused(peers);
+        self.conclude(tick, is_paused.then_some(Symptom::StarvedOfCpu).or(found), is_paused);
+    }
+
+    /// Whether it is kept from running far more than its peers, and they can take over.
+    fn is_paused(&self, peers: &[HealthReport]) -> bool {
+        let sick = peers.iter().filter(|peer| peer.fitness == Fitness::Sick).count();
+        is_slow_alone(self.vitals.paused_ms, peers.iter().map(|peer| peer.paused_ms))
+            && can_spare_another(sick, peers.len() + 1)
+            && !self.is_disk_hung()
     }
 
     /// Whether it loses far more CPU time than its peers, and its syncs or commits have long been far slower.
@@ -286,13 +303,14 @@ impl Health {
         self.extend_penalty(tick, 0);
     }
 
-    fn conclude(&mut self, tick: u64, found: Option<Symptom>) {
+    fn conclude(&mut self, tick: u64, found: Option<Symptom>, is_paused: bool) {
         if let Some(symptom) = found {
             if self.symptom.replace(symptom).is_none() {
                 tracing::warn!(%symptom, "this node is sick, and hands over what it leads");
                 self.note_setback(tick);
             }
             let least_ticks = match symptom {
+                _ if is_paused => absence(self.setbacks as u32).div_duration_f64(TICK) as u64,
                 Symptom::StarvedOfCpu => STARVED_PENALTY_TICKS * self.setbacks as u64,
                 _ => PENALTY_TICKS[1],
             };

@@ -196,7 +196,7 @@ impl RecordingClient {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Readable(read) => drop(self.readable.insert(read)),
-            Event::Told { .. } => unreachable!("a user makes no inquiries"),
+            Event::Told { .. } => {}
             Event::Answered { call, result } => match self.calls.remove(&call) {
                 Some(id) => self.history.borrow_mut().calls[id.0].answer = Some((self.now, result)),
                 None => self.handle_published(call, &result),

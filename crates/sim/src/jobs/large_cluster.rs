@@ -149,6 +149,26 @@ impl LargeCluster {
         cluster.deployment.finish(&mut cluster.world).pop().map_or(Ok(counts), Err)
     }
 
+    /// Makes a run in which so many workers are stopped for 80 ms of each 100. Gives the number of their
+    /// tasks before that, and after each of its twenty seconds. Fails if any output is wrong.
+    pub fn throttle(self, workers: usize) -> Result<Vec<usize>, Breach> {
+        let mut cluster = Cluster::gather(self)?;
+        cluster.start_job()?;
+        cluster.work_for(RUN_IN);
+        let (slow, mut tasks) = (cluster.workers[..workers].to_vec(), Vec::new());
+        for period in 0..=200 {
+            if period % 10 == 0 {
+                let all = reports(&mut cluster.world, &slow);
+                tasks.push(all.filter(|it| it.1.phase == Phase::Running).count());
+            }
+            slow.iter().for_each(|&worker| cluster.world.pause(worker));
+            cluster.work_for(ms(80));
+            slow.iter().for_each(|&worker| cluster.world.resume(worker));
+            cluster.work_for(ms(20));
+        }
+        cluster.deployment.finish(&mut cluster.world).pop().map_or(Ok(tasks), Err)
+    }
+
     /// Makes a run of half a minute in which a task hangs, once or wherever it is run. In the second
     /// case mended workers then take over. Fails if any output is wrong, or never comes.
     pub fn hang(self, is_everywhere: bool) -> Result<Hung, Breach> {

@@ -253,3 +253,41 @@ fn a_node_with_one_shard_stays_sick_although_as_a_follower_it_hears_only_its_lea
         assert_eq!(leaders, [leaders[0]; 8]);
     }
 }
+
+impl Ward {
+    /// Stops these nodes for 80 ms of each 100, as a CPU quota of a fifth does.
+    fn throttle(&mut self, nodes: &[NodeId], time: Duration) {
+        for _ in 0..time.as_millis() / 100 {
+            nodes.iter().for_each(|&node| self.stage.pause(node));
+            self.work_for(ms(80));
+            nodes.iter().for_each(|&node| self.stage.resume(node));
+            self.work_for(ms(20));
+        }
+    }
+}
+
+#[test]
+fn a_node_that_is_often_paused_loses_its_lead_within_two_seconds_however_busy_it_is() {
+    for mut ward in [Ward::new(), Ward::overloaded()] {
+        ward.throttle(&[SICK], ms(2000));
+        assert_eq!(ward.stage.leader(SHARDS[0]), Some(NODES[1]));
+        let terms = ward.terms();
+        ward.throttle(&[SICK], ms(15_000));
+        assert_eq!(
+            (ward.terms(), ward.symptoms()),
+            (terms, [Some(Symptom::StarvedOfCpu), None, None])
+        );
+        assert!((ms(10_000)..ms(15_000)).contains(&ward.work_until_it_leads(true)));
+        ward.stage.finish();
+    }
+}
+
+#[test]
+fn nothing_moves_when_all_nodes_are_often_paused_or_two_of_three() {
+    for count in [2, 3] {
+        let mut ward = Ward::new();
+        let terms = ward.terms();
+        ward.throttle(&NODES[..count], ms(8000));
+        assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]), "{count} are paused");
+    }
+}

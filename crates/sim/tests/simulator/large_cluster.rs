@@ -31,6 +31,14 @@ fn starved_workers_keep_their_tasks_and_dead_ones_are_still_replaced_at_once() {
 }
 
 #[test]
+fn a_worker_that_is_often_paused_loses_its_tasks_within_two_seconds_unless_all_are() {
+    let [alone, all] =
+        [1, 10].map(|slow| LargeCluster { workers: 10, seed: 1 }.throttle(slow).unwrap());
+    assert!(alone[0] > 0 && alone[2..].iter().all(|&count| count == 0), "{alone:?}");
+    assert!(all.iter().all(|&count| count == 10), "{all:?}");
+}
+
+#[test]
 fn a_task_whose_thread_hangs_commits_again_within_two_seconds() {
     for seed in 1..=3 {
         let hung = LargeCluster { workers: 10, seed }.hang(false).unwrap();

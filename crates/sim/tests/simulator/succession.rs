@@ -1,9 +1,9 @@
 //! Who takes over from a leader, and where that leader sends its clients.
 
-use tagline_log::{NodeId, Role};
+use tagline_log::{NodeId, Position, ReadSpec, Role, Source};
 use tagline_sim::{Shape, Stop, World, ms};
 
-use crate::harness::{HOME, NODES, Stage};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 #[test]
 fn the_most_preferred_survivor_replaces_a_silent_leader() {
@@ -41,4 +41,45 @@ fn a_leader_that_is_cut_off_does_not_name_a_replica_that_died_before() {
     stage.run_for(ms(1000));
     NODES[2..].iter().for_each(|&node| stage.pause(node));
     assert_eq!(successor_of(&mut stage, NODES[0]), Some(NODES[2]));
+}
+
+/// A group that has a record, and whose first leader has frozen and been replaced.
+fn after_a_silent_death() -> (Stage, Position) {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    let position = stage.save(writer, ORDERS);
+    stage.pause(NODES[0]);
+    stage.wait_for("a leader", |it| it.role(NODES[1]) == Role::Leader);
+    stage.run_for(ms(100));
+    (stage, position)
+}
+
+#[test]
+fn a_newcomer_reads_and_fences_without_waiting_to_find_a_node_dead_for_itself() {
+    let (mut stage, position) = after_a_silent_death();
+    for source in [Source::Leader, Source::Follower, Source::AnyReplica] {
+        let user = stage.user_at(if source == Source::Leader { NODES[0] } else { NODES[1] });
+        let spec = ReadSpec { source, through: Some(position.stamp), ..ReadSpec::new([ORDERS]) };
+        // Successive reads begin at different replicas.
+        let reads = [(); 3].map(|()| stage.client(user).read(spec.clone()));
+        stage.run_for(ms(70));
+        assert_eq!(reads.map(|read| stage.seen(read)), [[position]; 3], "{source:?}");
+    }
+    let began = stage.now();
+    stage.writer(HOME);
+    assert!(stage.now() - began < ms(70));
+    stage.resume(NODES[0]);
+    stage.finish();
+}
+
+#[test]
+fn a_leader_that_is_only_far_away_is_not_left_for_a_near_follower_again_and_again() {
+    let mut stage = Stage::group(3);
+    stage.slow_link(NODES[0], ms(40));
+    let began = stage.now();
+    let writer = stage.writer(HOME);
+    assert!(stage.now() - began < ms(400));
+    stage.save(writer, ORDERS);
+    stage.slow_link(NODES[0], ms(0));
+    stage.finish();
 }

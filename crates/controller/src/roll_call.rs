@@ -1,0 +1,60 @@
+//! Which machines were lost together with the last controller.
+//!
+//! A new controller has heard nobody, so it waits for workers for twice its usual patience. But Raft
+//! has sat out a timeout already. If a machine's node has been replaced as a leader, and no process on
+//! that machine has called although busy workers elsewhere have, its workers get no second timeout.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tagline_log::NodeId;
+use tagline_metadata::protocol::{NodeHeartbeat, WorkerHeartbeat};
+use tagline_metadata::{Catalog, WorkerId};
+
+/// A living worker calls within a beat and this much of the election. It began to look for a controller when the
+/// followers began their election.
+const MARGIN: Duration = Duration::from_millis(50);
+/// By then, silence alone has shown who is gone.
+const LENGTH: Duration = Duration::from_secs(1);
+
+pub(crate) struct RollCall {
+    began: Duration,
+    /// The machines from which a node or a worker has called.
+    heard: BTreeSet<String>,
+    /// The nodes that are preferred to the leader of some shard.
+    replaced: BTreeSet<NodeId>,
+    /// Whether tasks have work. If not, workers beat slowly, and no output waits for them.
+    is_urgent: bool,
+}
+
+impl RollCall {
+    pub fn new(began: Duration) -> Self {
+        Self { began, heard: BTreeSet::new(), replaced: BTreeSet::new(), is_urgent: false }
+    }
+
+    pub fn is_over(&self, now: Duration) -> bool {
+        now >= self.began + LENGTH
+    }
+
+    pub fn handle_node(&mut self, catalog: &Catalog, beat: &NodeHeartbeat) {
+        self.heard.insert(beat.node.host.clone());
+        for place in beat.led.iter().filter_map(|(shard, _)| catalog.shards.get(shard)) {
+            self.replaced.extend(place.replicas.iter().take_while(|&&node| node != beat.id));
+        }
+    }
+
+    pub fn handle_worker(&mut self, beat: &WorkerHeartbeat) {
+        self.heard.insert(beat.worker.host.clone());
+        self.is_urgent |= !beat.idle && !beat.reports.is_empty();
+    }
+
+    /// The workers on lost machines, if living ones beat at this `interval`.
+    pub fn lost(&self, now: Duration, catalog: &Catalog, interval: Duration) -> Vec<WorkerId> {
+        let is_due = self.is_urgent && now >= self.began + interval + MARGIN;
+        let nodes = self.replaced.iter().filter(|_| is_due).filter_map(|it| catalog.nodes.get(it));
+        let hosts =
+            nodes.map(|node| &node.host).filter(|&it| !it.is_empty() && !self.heard.contains(it));
+        let hosts = BTreeSet::from_iter(hosts);
+        catalog.workers.iter().filter(|it| hosts.contains(&it.1.host)).map(|it| *it.0).collect()
+    }
+}
