@@ -54,7 +54,7 @@ fn a_node_that_has_recovered_makes_way_for_a_peer_that_is_worse_now_but_stays_on
     let well = HealthReport::default();
     let fitness_beside = |peer: HealthReport| {
         let mut health = Health::default();
-        health.conclude(0, Some(Symptom::SlowDisk));
+        health.conclude(0, Some(Symptom::SlowDisk), false);
         (1..=10).for_each(|period| health.end_period(period * PERIOD_TICKS, &[well, peer]));
         health.vitals.fitness
     };
