@@ -29,4 +29,4 @@ each task that gains a partition follows all of their changelogs, and receivers 
 - *Having the controller gather the watermarks of the closed tasks* was built, and is linear. A task reports them once its closing marker is saved, also after a restart, and the catalog carries the least for each input.
   Tasks that gain a partition wait for that, which adds a heartbeat and a change of the catalog to their pause. The first stage of every job now changes over all at once when its inputs grow.
 
-It needs format 22, from which on it also replaces the quadratic way. `a_job_that_sets_no_events_apart_also_starts_a_new_partition_at_the_slowest_old_one` failed before.
+It needs format 22, from which on it also replaces the quadratic way. The test is `a_job_that_sets_no_events_apart_also_starts_a_new_partition_at_the_slowest_old_one`.
