@@ -15,6 +15,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [waiting-on-evidence](waiting-on-evidence.md) | A click waits while older impressions still arrive. The nodes' signs of a backlog stay. | A shipper that was 23 s behind had 500 of 500 clicks charged instead of 249. Without the signs, a backlog of clicks had 138 of 700. |
 | [room-for-state](room-for-state.md) | A job that is short of room gives up only what it never promised, unless its user says otherwise. | Dropping promised state by default gave wrong bills. |
 | [chained-jobs](chained-jobs.md) | A job's markers carry its watermark to the jobs that read it. | After an outage, a chained job counted 485 of 1,000 rows. |
+| [transactions](transactions.md) | A transaction is staged out of sight, decided by one command, and published by a copy. | In Kafka's layout, one open transaction on `clicks` would stop cutoffs for as long as it lasts. |
 | [schema-registry](schema-registry.md) | Schemas are a tag on the control shard, to which any node appends. Ids follow the clock. | Skipping ids at a restore was not enough: a burst overtakes the next restore. |
 | [converting-sinks-tables](converting-sinks-tables.md) | An old sink's keys are converted once, by reading its stream again. | Old tables kept getting shifted times. |
 | [sql-plans-of-earlier-releases](sql-plans-of-earlier-releases.md) | Old SQL plans get the corrected functions wherever no state depends on the former ones. | Converting their stored rows was not built. |

@@ -48,4 +48,16 @@ def consume(bootstrap, topic, group):
     consumer.close()
 
 
-{"produce": produce, "consume": consume}[sys.argv[1]](*sys.argv[2:])
+def transact(bootstrap: str, topic: str, name: str) -> None:
+    producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": name} | EXTRA)
+    producer.init_transactions()
+    for label, wish in map(str.split, sys.stdin):
+        producer.begin_transaction()
+        for nth in range(6):
+            producer.produce(topic, key=f"{label}/{nth}", value=f"{label}/{nth}")
+        producer.flush()
+        (producer.commit_transaction if wish == "commit" else producer.abort_transaction)()
+        print(0, 0, label, "committed" if wish == "commit" else "aborted", flush=True)
+
+
+{"produce": produce, "consume": consume, "transact": transact}[sys.argv[1]](*sys.argv[2:])

@@ -368,10 +368,3 @@ class Clients(unittest.TestCase):
             JAVA.run("inspect", bootstrap, topic, f"{topic}-go-reader"),
             "brokers=3 topic_listed=true partitions=6 policy=delete group_listed=true state=Empty committed=100 end=100",
         )
-
-    @only_on_tagline
-    def test_a_transactional_producer_is_refused_for_good(self):
-        producer = Producer({"bootstrap.servers": bootstrap, "transactional.id": "ledger", "logger": QUIET})
-        refusal = KafkaError.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
-        self.assert_refused(refusal, lambda: producer.init_transactions(PATIENCE_S))
-        self.assertEqual(JAVA.run("transact", bootstrap), "TransactionalIdAuthorizationException")

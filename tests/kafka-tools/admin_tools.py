@@ -18,7 +18,7 @@ STEPS = [
     ("kafka-acls --list", "this cluster is not secured"),
     ("kafka-console-consumer --topic t --command-property group.protocol=consumer", "group.protocol=classic"),
     ("kafka-console-share-consumer --topic t --timeout-ms 15000", "does not support the share group protocol"),
-    ("kafka-producer-perf-test --topic t --num-records 1 --record-size 1 --throughput 1 --transactional-id x", "TransactionalIdAuthorizationException"),
+    ("kafka-producer-perf-test --topic t --num-records 1 --record-size 1 --throughput 1 --transactional-id x", "1 records sent"),
 ]
 
 with cluster() as site:

@@ -73,3 +73,4 @@ with cluster(workers=1) as site:
     site.start(mirror)
     click(site, 3)
     check_charges(site, 4)
+    assert len(site.records("clicks")) == 4 * CLICKS, "clicks were copied twice after a kill"

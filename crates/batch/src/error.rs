@@ -26,8 +26,8 @@ pub enum BatchError {
     /// Its records take over [`MAX_UNPACKED_BYTES`].
     #[error("the records decompress to over {MAX_UNPACKED_BYTES} bytes; send smaller batches")]
     TooLarge,
-    /// It is part of a transaction.
-    #[error("transactional producers are not supported; unset transactional.id")]
+    /// It is marked as part of a transaction.
+    #[error("the record batch is part of a transaction, but came without a transactional id")]
     Transactional,
     /// Its parts contradict one another.
     #[error("the record batch is malformed: {0}")]

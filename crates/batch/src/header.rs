@@ -237,8 +237,27 @@ pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = Batch<'_>> {
 pub fn set_append_time(bytes: &mut [u8], time_ms: i64) {
     let Ok(batch) = Batch::parse(bytes) else { return };
     let attributes = batch.attributes() | LOG_APPEND_TIME;
-    bytes[at::ATTRIBUTES..at::LAST_OFFSET_DELTA].copy_from_slice(&attributes.to_be_bytes());
     bytes[at::MAX_TIMESTAMP..at::PRODUCER_ID].copy_from_slice(&time_ms.to_be_bytes());
+    set_attributes(bytes, attributes);
+}
+
+/// A transaction's batch as it is to be stored: like that of any idempotent producer.
+pub fn without_transaction(bytes: &[u8]) -> Result<Vec<u8>, BatchError> {
+    let batch = Batch::parse(bytes)?;
+    if batch.check_header() != Err(BatchError::Transactional) || batch.producer().is_none() {
+        batch.check_header()?;
+        return Err(BatchError::Malformed(
+            "it came with a transactional id, and is not part of a transaction",
+        ));
+    }
+    let mut plain = bytes.to_vec();
+    set_attributes(&mut plain, batch.attributes() & !TRANSACTIONAL);
+    Ok(plain)
+}
+
+/// Also renews the checksum.
+fn set_attributes(bytes: &mut [u8], attributes: u16) {
+    bytes[at::ATTRIBUTES..at::LAST_OFFSET_DELTA].copy_from_slice(&attributes.to_be_bytes());
     let crc = crc_fast::crc32_iscsi(&bytes[at::ATTRIBUTES..]);
     bytes[at::CRC..at::ATTRIBUTES].copy_from_slice(&crc.to_be_bytes());
 }

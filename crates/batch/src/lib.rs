@@ -46,7 +46,7 @@ pub use error::BatchError;
 pub use framing::Unframed;
 pub use header::{
     Batch, HEADER_BYTES, Producer, batches, mark_as_announced, mark_as_from_job, set_append_time,
-    set_base_offset, set_leader_epoch,
+    set_base_offset, set_leader_epoch, without_transaction,
 };
 pub use key::{KeyError, KeyFormat, KeyValue, RAW_KEY_HEADER, needs_raw_key_header, read_key};
 pub use logical_types::{Destination, LogicalTypeError, decode_logical_types};

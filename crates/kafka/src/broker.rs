@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use kafka_protocol::ResponseError;
@@ -16,22 +15,21 @@ use crate::accumulator::Accumulator;
 use crate::answer_pacer::AnswerPacer;
 use crate::compat::misrouted_clients::MisroutedPartitions;
 use crate::duty_cycle::DutyCycle;
-use crate::groups::Coordinators;
-use crate::headroom::{BACKGROUND_BYTES, Headroom};
+use crate::groups::{CoordinatorHandle, Coordinators, OffsetSettler};
+use crate::headroom::{Headroom, yield_to_urgent_input};
 use crate::host::{Host, PATIENCE};
 use crate::leader_cache::LeaderCache;
 use crate::partitions::{Cursors, SurvivorReads, TailCache, TimeSearch};
 use crate::producer_ids::ProducerIds;
 use crate::request_budget::RequestBudget;
 use crate::response_budget::ResponseBudget;
+use crate::transactions::Transactions;
 
 /// Serves Kafka clients on one node.
 pub struct Broker {
     pub(crate) host: Host,
     pub(crate) accumulator: Arc<Accumulator>,
     pub(crate) headroom: Arc<Mutex<Headroom>>,
-    /// How many clients have connected so far.
-    pub(crate) connections: AtomicU64,
     pub(crate) answers: ResponseBudget,
     pub(crate) answer_pacer: AnswerPacer,
     pub(crate) requests: RequestBudget,
@@ -53,6 +51,7 @@ pub struct Broker {
     pub(crate) cursors: Arc<Cursors>,
     pub(crate) time_search: TimeSearch,
     pub(crate) coordinators: Coordinators,
+    pub(crate) transactions: Arc<Transactions>,
     pub(crate) producer_ids: ProducerIds,
     /// A connection to the node for [`Request::PauseAge`], which must not wait behind any records.
     age_link: Mutex<(LocalSender<Request>, LocalReceiver<Response>)>,
@@ -62,10 +61,10 @@ impl Broker {
     pub(crate) fn new(mut host: Host) -> Self {
         host.client = host.client.with_patience(PATIENCE);
         let headroom = Arc::new(Mutex::new(Headroom::new(Instant::now())));
+        let transactions = Transactions::start(host.clone(), Arc::clone(&headroom));
         Self {
             accumulator: Accumulator::new(&host, Arc::clone(&headroom)),
             headroom,
-            connections: AtomicU64::default(),
             answers: ResponseBudget::new(host.memory),
             answer_pacer: AnswerPacer::new(),
             requests: RequestBudget::new(host.memory),
@@ -80,11 +79,16 @@ impl Broker {
             survivors: SurvivorReads::default(),
             cursors: Cursors::start(),
             time_search: TimeSearch::default(),
-            coordinators: Coordinators::start(host.clone()),
+            coordinators: Coordinators::start(host.clone(), Arc::clone(&transactions)),
+            transactions,
             producer_ids: ProducerIds::default(),
             age_link: host.local.connect().into(),
             host,
         }
+    }
+
+    pub(crate) fn offset_settler<'a>(&'a self, seat: &'a CoordinatorHandle) -> OffsetSettler<'a> {
+        OffsetSettler { transactions: &self.transactions, client: &self.host.client, seat }
     }
 
     pub(crate) fn catalog(&self) -> Catalog {
@@ -100,12 +104,7 @@ impl Broker {
 
     /// Waits until so much background traffic is not in the way of jobs' urgent input.
     pub(crate) async fn yield_to_urgent_input(&self, bytes: usize) {
-        if bytes >= BACKGROUND_BYTES {
-            let wait = self.headroom.lock().reserve(Instant::now(), bytes);
-            if !wait.is_zero() {
-                tokio::time::sleep(wait).await;
-            }
-        }
+        yield_to_urgent_input(&self.headroom, bytes).await;
     }
 
     /// Tells the node that producers of the streams with these spaces are kept waiting.

@@ -106,6 +106,16 @@ impl Headroom {
     }
 }
 
+/// Waits until so much background traffic is not in the way of jobs' urgent input.
+pub async fn yield_to_urgent_input(headroom: &Mutex<Headroom>, bytes: usize) {
+    if bytes >= BACKGROUND_BYTES {
+        let wait = headroom.lock().reserve(Instant::now(), bytes);
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+    }
+}
+
 /// Spaces out the batches of one request to other topics, so that a commit meets one of them at most.
 pub struct WriteTurns {
     unpaid_bytes: usize,

@@ -35,6 +35,7 @@ mod serve;
 mod single_flight;
 mod threads;
 mod topic_id;
+mod transactions;
 
 pub use api::MAX_BATCH_BYTES;
 pub use broker::Broker;

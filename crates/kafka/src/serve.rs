@@ -67,7 +67,7 @@ impl Broker {
         }
         let revoked = OptionFuture::from(login.as_ref().map(Login::revoked));
         let stopping = self.host.farewell.ending_of(&mut socket);
-        let caller = ClientContext::new(self, from.ip(), login, library);
+        let caller = ClientContext::new(self, from.ip(), slot.clone(), login, library);
         tokio::select! {
             biased;
             Some(()) = revoked => Err(CloseReason::Revoked),

@@ -34,7 +34,8 @@ pub enum AdminError {
     /// It may have happened, but the shard may still act as if it had not.
     #[error(
         "the change cannot be confirmed until shard {0} has taken it, which that does as soon as it \
-         has a leader; see `tagline status`, and ask again"
+         has a leader, and no open transaction has written to a job's new output there; see `tagline status`, \
+         and ask again"
     )]
     Unconfirmed(ShardId),
 }

@@ -9,7 +9,9 @@
 mod name;
 mod settler;
 mod sweep;
+mod turns;
 
 pub use name::{Name, Outcome};
 pub use settler::{PIECE_BYTES, Settler};
 pub use tagline_compaction::Log;
+pub use turns::Turns;

@@ -102,7 +102,7 @@ impl<'a, L: Log> Name<'a, L> {
         id: TransactionId,
         commits: bool,
     ) -> Result<Outcome, Failure> {
-        let state = self.step(HomeStep::Decide { owner, id, commits }).await?;
+        let state = self.decide(owner, id, commits).await?;
         let Some(transaction) = state.as_ref().and_then(|it| it.transaction(id)) else {
             return Ok(Outcome::Unknown);
         };
@@ -111,6 +111,24 @@ impl<'a, L: Log> Name<'a, L> {
             Phase::Committing | Phase::Committed => Ok(Outcome::Committed),
             Phase::Aborting | Phase::Aborted => Ok(Outcome::Aborted),
             Phase::Open => Err(Failure::Unknown),
+        }
+    }
+
+    /// The first half of [`Name::end`]. See [`HomeStep::Decide`].
+    pub async fn decide(
+        &self,
+        owner: u64,
+        id: TransactionId,
+        commits: bool,
+    ) -> Result<Option<NameState>, Failure> {
+        self.step(HomeStep::Decide { owner, id, commits }).await
+    }
+
+    /// The second half, for the last transaction in `state`.
+    pub async fn close_slots(&self, state: &NameState) -> Result<(), Failure> {
+        match &state.last {
+            Some(last) => self.settler.close_slots(last).await,
+            None => Ok(()),
         }
     }
 

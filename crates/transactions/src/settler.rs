@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tagline_compaction::{Error, survey};
 use tagline_log::transaction::{
     Extent, Phase, Piece, SlotState, SlotStep, Transaction, TransactionId,
 };
 use tagline_log::{Answer, Command, Failure, ReadError, ShardId, Stamp, Tag};
 
-use crate::Log;
+use crate::{Log, Turns};
 
 /// The usual size of a piece. A slot has one in flight at a time, so other writers wait behind no more.
 pub const PIECE_BYTES: usize = 2 << 20;
@@ -19,6 +19,7 @@ pub const PIECE_BYTES: usize = 2 << 20;
 pub struct Settler<'a, L> {
     pub(crate) log: &'a L,
     piece_bytes: usize,
+    turns: Option<&'a Turns>,
 }
 
 impl<L> Clone for Settler<'_, L> {
@@ -40,7 +41,12 @@ pub(crate) fn by_shard(
 impl<'a, L: Log> Settler<'a, L> {
     /// It publishes in pieces of at most `piece_bytes`, or of one batch if that is larger.
     pub fn new(log: &'a L, piece_bytes: usize) -> Self {
-        Self { log, piece_bytes }
+        Self { log, piece_bytes, turns: None }
+    }
+
+    /// Has it wait while another that shares `turns` is closing the same slot.
+    pub fn taking_turns(self, turns: &'a Turns) -> Self {
+        Self { turns: Some(turns), ..self }
     }
 
     /// The decision stands whatever happens here, so no failure is given as a refusal. A shard that is down
@@ -68,6 +74,7 @@ impl<'a, L: Log> Settler<'a, L> {
         id: TransactionId,
         commits: bool,
     ) -> Result<(), Failure> {
+        let _turn = OptionFuture::from(self.turns.map(|it| it.take(shard, id))).await;
         // Each visit is to a shard, for the tags that have come there. The first is for all.
         let (mut visits, mut releases) = (vec![(shard, Vec::new(), commits)], Vec::new());
         while let Some((shard, followed, commits)) = visits.pop() {

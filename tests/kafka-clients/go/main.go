@@ -8,6 +8,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -25,7 +26,7 @@ var codecs = map[string]kgo.CompressionCodec{
 }
 
 func main() {
-	options := []kgo.Opt{kgo.SeedBrokers(os.Args[2])}
+	options := []kgo.Opt{kgo.SeedBrokers(strings.Split(os.Args[2], ",")...)}
 	if pinned := os.Getenv("PINNED_KAFKA"); pinned != "" {
 		versions := kversion.FromString(pinned)
 		if versions == nil {
@@ -34,7 +35,7 @@ func main() {
 		versions.SetMaxKeyVersion(apiVersions, -1)
 		options = append(options, kgo.MaxVersions(versions))
 	}
-	commands := map[string]func([]kgo.Opt, string, string){"produce": produce, "consume": consume}
+	commands := map[string]func([]kgo.Opt, string, string){"produce": produce, "consume": consume, "transact": transact}
 	commands[os.Args[1]](options, os.Args[3], os.Args[4])
 }
 
@@ -66,6 +67,23 @@ func consume(options []kgo.Opt, topic, group string) {
 		fetches.EachRecord(show)
 	}
 	check(client.CommitUncommittedOffsets(context.Background()))
+}
+
+func transact(options []kgo.Opt, topic, id string) {
+	client, err := kgo.NewClient(append(options, kgo.TransactionalID(id))...)
+	check(err)
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		label, wish, _ := strings.Cut(lines.Text(), " ")
+		check(client.BeginTransaction())
+		var records []*kgo.Record
+		for nth := 0; nth < 6; nth++ {
+			value := []byte(fmt.Sprint(label, "/", nth))
+			records = append(records, &kgo.Record{Topic: topic, Key: value, Value: value})
+		}
+		check(client.ProduceSync(context.Background(), records...).FirstErr())
+		check(client.EndTransaction(context.Background(), kgo.TransactionEndTry(wish == "commit")))
+		fmt.Println(0, 0, label, map[string]string{"commit": "committed", "abort": "aborted"}[wish])
+	}
 }
 
 func show(record *kgo.Record) {

@@ -21,7 +21,7 @@ public class Client {
             case "produce" -> produce(settings, args[2], args[3]);
             case "consume" -> consume(settings, args[2], args[3]);
             case "inspect" -> inspect(settings, args[2], args[3]);
-            case "transact" -> transact(settings);
+            case "transact" -> transact(settings, args[2], args[3]);
             default -> throw new IllegalArgumentException(args[0]);
         }
     }
@@ -72,12 +72,19 @@ public class Client {
         }
     }
 
-    static void transact(Map<String, Object> settings) {
-        settings.put("transactional.id", "ledger");
+    static void transact(Map<String, Object> settings, String topic, String id) {
+        settings.put("transactional.id", id);
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
             producer.initTransactions();
-        } catch (org.apache.kafka.common.KafkaException error) {
-            System.out.println(error.getClass().getSimpleName());
+            new BufferedReader(new InputStreamReader(System.in)).lines().map(line -> line.split(" ")).forEach(words -> {
+                producer.beginTransaction();
+                for (int nth = 0; nth < 6; nth++) producer.send(new ProducerRecord<>(topic, words[0] + "/" + nth, words[0] + "/" + nth));
+                producer.flush();
+                boolean commits = words[1].equals("commit");
+                if (commits) producer.commitTransaction();
+                else producer.abortTransaction();
+                System.out.println("0 0 " + words[0] + (commits ? " committed" : " aborted"));
+            });
         }
     }
 }

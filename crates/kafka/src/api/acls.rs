@@ -18,13 +18,14 @@ use super::{ApiError, ClientContext};
 const ANY: i8 = 1;
 pub const GROUP: i8 = 3;
 const CLUSTER: i8 = 4;
+pub const TRANSACTIONAL_ID: i8 = 5;
 /// In a filter, the patterns that cover a name.
 const MATCH: i8 = 2;
 pub const LITERAL: i8 = 3;
 pub const PREFIXED: i8 = 4;
 const ALL: i8 = 2;
 pub const READ: i8 = 3;
-const WRITE: i8 = 4;
+pub const WRITE: i8 = 4;
 const CREATE: i8 = 5;
 const DELETE: i8 = 6;
 const ALTER: i8 = 7;

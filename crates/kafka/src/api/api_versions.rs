@@ -8,8 +8,8 @@ use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, ApiVersionsResponse};
 
 use super::metadata::broker_id;
 use super::{APIS, RequestContext};
-use crate::Broker;
 use crate::compat::Library;
+use crate::{Broker, transactions};
 
 pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> ApiVersionsResponse {
     let library = Library::of(&request);
@@ -25,9 +25,9 @@ pub async fn serve(call: &RequestContext<'_>, request: ApiVersionsRequest) -> Ap
 /// The versions, unless the client meant to reach another node, whose address this one has taken over.
 pub fn answer(broker: &Broker, request: &ApiVersionsRequest) -> ApiVersionsResponse {
     let error = match (&request.cluster_id, request.node_id) {
-        (None, -1) => return listing(),
+        (None, -1) => return served_now(broker),
         (None, _) | (_, -1) => ResponseError::InvalidRequest,
-        (Some(cluster), node) if is_this_node(broker, cluster, node) => return listing(),
+        (Some(cluster), node) if is_this_node(broker, cluster, node) => return served_now(broker),
         _ => ResponseError::RebootstrapRequired,
     };
     ApiVersionsResponse::default().with_error_code(error.code())
@@ -46,6 +46,18 @@ pub fn refusal() -> ApiVersionsResponse {
     let mut refusal = listing().with_error_code(ResponseError::UnsupportedVersion.code());
     refusal.api_keys.retain(|it| it.api_key == ApiKey::ApiVersions as i16);
     refusal
+}
+
+/// Transactions are announced once the cluster has finished the upgrade that brings them.
+fn served_now(broker: &Broker) -> ApiVersionsResponse {
+    use ApiKey::*;
+    let mut listing = listing();
+    if !transactions::are_served(&broker.host.catalog.borrow()) {
+        let withheld =
+            [AddPartitionsToTxn, AddOffsetsToTxn, EndTxn, TxnOffsetCommit].map(|it| it as i16);
+        listing.api_keys.retain(|it| !withheld.contains(&it.api_key));
+    }
+    listing
 }
 
 fn listing() -> ApiVersionsResponse {

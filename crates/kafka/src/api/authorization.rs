@@ -1,16 +1,18 @@
-//! The only ways from a name in a request to a stream or a group, each of which checks the right.
+//! The only ways from a name in a request to a stream, a group or a transactional id, each of which checks the right.
 //! A caller who lacks it does not learn whether the thing exists.
 
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError::{self, *};
+use tagline_log::transaction::MAX_NAME_BYTES;
 use tagline_metadata::Right;
 use uuid::Uuid;
 
-use super::ClientContext;
+use super::{ApiError, ClientContext};
 use crate::broker::Found;
 use crate::groups::CoordinatorHandle;
 use crate::producer_ids::ANONYMOUS_OWNER;
+use crate::transactions::{self, Holder};
 
 impl ClientContext<'_> {
     pub(super) fn may(&self, right: Right, name: &str) -> bool {
@@ -59,6 +61,33 @@ impl ClientContext<'_> {
     /// A group is for those who could read a stream of its name.
     pub(super) fn check_group(&self, group: &str) -> Result<(), ResponseError> {
         self.may(Right::Read, group).then_some(()).ok_or(GroupAuthorizationFailed)
+    }
+
+    /// A transactional id is for those who could write a stream of its name.
+    pub(super) fn check_transactional_id(&self, name: &str) -> Result<(), ApiError> {
+        // With any other error, librdkafka would keep asking.
+        let refusal =
+            |message: &str| Err(ApiError::new(TransactionalIdAuthorizationFailed, message));
+        if !self.may(Right::Write, name) {
+            refusal("a transactional id needs the right to write a stream of its name")
+        } else if !transactions::are_served(&self.broker.host.catalog.borrow()) {
+            refusal("the cluster has no transactions until `tagline upgrade finish`")
+        } else if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            refusal(&format!("a transactional id must have 1 to {MAX_NAME_BYTES} bytes"))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn holder<'n>(
+        &self,
+        name: &'n str,
+        id: i64,
+        epoch: i16,
+    ) -> Result<Holder<'n>, ResponseError> {
+        self.check_transactional_id(name).map_err(|error| error.0)?;
+        let producer = transactions::producer(id, epoch).ok_or(InvalidProducerIdMapping)?;
+        Ok(Holder { name, owner: self.user(), producer })
     }
 
     pub(super) fn seat(&self, group: &str) -> Result<Arc<CoordinatorHandle>, ResponseError> {

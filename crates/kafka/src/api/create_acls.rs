@@ -6,11 +6,13 @@ use kafka_protocol::messages::create_acls_response::AclCreationResult;
 use kafka_protocol::messages::{CreateAclsRequest, CreateAclsResponse};
 use tagline_metadata::{Account, Edit, Grant, Right, UserEdit};
 
-use super::acls::{self, ALLOW, DESCRIBE, GROUP, LITERAL, PREFIXED, READ, USER, WILDCARD};
+use super::acls::{
+    self, ALLOW, DESCRIBE, GROUP, LITERAL, PREFIXED, READ, TRANSACTIONAL_ID, USER, WILDCARD, WRITE,
+};
 use super::{ApiError, RequestContext, topics};
 
 const EXPRESSIBLE: &str = "Tagline can only allow a user, from any host: READ, WRITE or ALL on topics with a \
-    prefix, READ or WRITE on the topic *, or ALL on the cluster. READ on a prefix covers groups too";
+    prefix, READ or WRITE on the topic *, or ALL on the cluster. READ on a prefix covers groups too, and WRITE transactional ids";
 
 pub async fn serve(call: &RequestContext<'_>, request: CreateAclsRequest) -> CreateAclsResponse {
     let mut results = vec![AclCreationResult::default(); request.creations.len()];
@@ -58,6 +60,7 @@ fn is_implied(account: &Account, acl: &AclCreation) -> bool {
     match (acl.resource_type, acl.operation) {
         (topics::TOPIC, DESCRIBE) => account.may_see(name),
         (GROUP, READ | DESCRIBE) => account.may(Right::Read, name),
+        (TRANSACTIONAL_ID, WRITE | DESCRIBE) => account.may(Right::Write, name),
         _ => false,
     }
 }

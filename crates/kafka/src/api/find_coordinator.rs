@@ -1,15 +1,12 @@
-//! FindCoordinator: the leader of the group's shard.
+//! FindCoordinator: the leader of the shard that has the group or the transactional id.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use kafka_protocol::ResponseError::{
-    CoordinatorNotAvailable, InvalidRequest, TransactionalIdAuthorizationFailed,
-};
+use kafka_protocol::ResponseError::{CoordinatorNotAvailable, InvalidRequest};
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::metadata_response::MetadataResponseBroker;
 use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
-use tagline_batch::BatchError;
 
 use super::{ApiError, RequestContext, metadata};
 use crate::{Broker, groups, leader_cache};
@@ -26,20 +23,20 @@ pub async fn serve(
     let (catalog, mut leaders, mut coordinators) =
         (call.broker.catalog(), BTreeMap::new(), Vec::new());
     for key in keys {
-        let found = match (request.key_type, call.caller.check_group(&key)) {
-            (GROUP, Ok(())) => {
+        let allowed = match request.key_type {
+            GROUP => call.caller.check_group(&key).map_err(ApiError::from),
+            TRANSACTION => call.caller.check_transactional_id(&key),
+            _ => Err(ApiError(InvalidRequest, Some("Tagline has no share groups".into()))),
+        };
+        let found = match allowed {
+            Ok(()) => {
                 let leader = match leaders.entry(groups::shard_of(&catalog, &key)) {
                     Entry::Occupied(known) => known.into_mut(),
                     Entry::Vacant(unknown) => unknown.insert(find(call.broker, &key).await),
                 };
                 leader.clone().ok_or(CoordinatorNotAvailable.into())
             }
-            (GROUP, Err(error)) => Err(error.into()),
-            // With any other error here, librdkafka would keep asking.
-            (TRANSACTION, _) => {
-                Err(ApiError::new(TransactionalIdAuthorizationFailed, BatchError::Transactional))
-            }
-            _ => Err(ApiError(InvalidRequest, Some("Tagline has no share groups".into()))),
+            Err(error) => Err(error),
         };
         let (code, message) = ApiError::of(&found);
         let nobody = || MetadataResponseBroker::default().with_node_id((-1).into()).with_port(-1);

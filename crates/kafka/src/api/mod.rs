@@ -4,6 +4,8 @@
 //! to asks for no versions, and librdkafka looks for old ones to decide what a broker can do.
 
 mod acls;
+mod add_offsets_to_txn;
+mod add_partitions_to_txn;
 mod alter_configs;
 mod api_versions;
 mod authorization;
@@ -20,6 +22,7 @@ mod describe_acls;
 mod describe_configs;
 mod describe_groups;
 mod describe_log_dirs;
+mod end_txn;
 mod fetch;
 mod find_coordinator;
 mod heartbeat;
@@ -41,6 +44,7 @@ mod silent_shards;
 mod sync_group;
 mod topic_settings;
 mod topics;
+mod txn_offset_commit;
 
 use std::fmt::Display;
 use std::net::IpAddr;
@@ -57,6 +61,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tagline_log::ConnectionPermit;
 use tagline_metadata::{AdminError, ConfirmedCatalog};
 use tagline_security::Login;
 use tokio::sync::{Notify, OnceCell, oneshot};
@@ -66,6 +71,7 @@ use crate::compat::Library;
 use crate::error::CloseReason;
 use crate::producer_backlog::ProducerBacklog;
 use crate::rope::Rope;
+use crate::transactions::Connection;
 
 pub use self::leader_hints::watch_leads;
 pub use self::produce::{MAX_BATCH_BYTES, MAX_PRODUCE_MEMORY_BYTES};
@@ -84,8 +90,7 @@ const FIELD_BYTES: usize = 64;
 pub struct ClientContext<'a> {
     broker: &'a Broker,
     address: IpAddr,
-    /// No other connection to this node has this number.
-    connection: u64,
+    connection: ConnectionPermit,
     /// None only if the broker is not secured.
     login: Option<Login>,
     /// What it has said that it is built on.
@@ -128,6 +133,7 @@ impl<'a> ClientContext<'a> {
     pub fn new(
         broker: &'a Broker,
         address: IpAddr,
+        connection: ConnectionPermit,
         login: Option<Login>,
         library: Library,
     ) -> Self {
@@ -144,7 +150,7 @@ impl<'a> ClientContext<'a> {
         Self {
             broker,
             address,
-            connection: broker.connections.fetch_add(1, Ordering::Relaxed),
+            connection,
             login,
             library: library.into(),
             is_veteran: AtomicBool::default(),
@@ -184,6 +190,10 @@ impl<'a> ClientContext<'a> {
         self.request_bytes.load(Ordering::Relaxed)
     }
 
+    fn via(&self) -> Connection {
+        Connection { number: self.connection.number(), next_number: self.connection.next_number() }
+    }
+
     fn decode<R: Decodable>(&self, bytes: &mut Bytes, version: i16) -> Result<R, CloseReason> {
         let (decoded, fields) = decode_limit::decode(bytes, version)?;
         self.request_bytes.fetch_add(fields * FIELD_BYTES, Ordering::Relaxed);
@@ -211,6 +221,7 @@ macro_rules! plain_apis {
             (PRODUCE, 0..=13),
             (FetchRequest::KEY, 4..=18),
             (MetadataRequest::KEY, 0..=13),
+            (EndTxnRequest::KEY, 0..=4),
             $((<$request>::KEY, $versions)),*
         ];
 
@@ -253,6 +264,9 @@ plain_apis! {
     describe_acls: DescribeAclsRequest, 1..=3;
     create_acls: CreateAclsRequest, 1..=3;
     delete_acls: DeleteAclsRequest, 1..=3;
+    add_partitions_to_txn: AddPartitionsToTxnRequest, 0..=3;
+    add_offsets_to_txn: AddOffsetsToTxnRequest, 0..=4;
+    txn_offset_commit: TxnOffsetCommitRequest, 0..=4;
 }
 
 /// Starts on a request. By the time this returns, a produce request has its place in the log's
@@ -287,6 +301,10 @@ pub async fn start<'a>(
             let request = call.decode(frame)?;
             Ok(async move { call.encode(&metadata::serve(&call, request).await?) }.boxed())
         }
+        ApiKey::EndTxn => {
+            let request = call.decode(frame)?;
+            Ok(async move { call.encode(&end_txn::serve(&call, request).await?) }.boxed())
+        }
         ApiKey::Fetch => {
             let request = call.decode(frame)?;
             // It drops what was decoded before it waits.
@@ -304,6 +322,16 @@ fn is_served(key: i16, version: i16) -> bool {
 impl RequestContext<'_> {
     fn version(&self) -> i16 {
         self.header.request_api_version
+    }
+
+    /// Versions before `first` do not know the error that says that a producer has been replaced.
+    fn fenced_since(&self, first: i16, error: ResponseError) -> ResponseError {
+        match error {
+            ResponseError::ProducerFenced if self.version() < first => {
+                ResponseError::InvalidProducerEpoch
+            }
+            _ => error,
+        }
     }
 
     fn decode<R: Decodable>(&self, mut body: Bytes) -> Result<R, CloseReason> {

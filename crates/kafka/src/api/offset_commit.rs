@@ -12,41 +12,34 @@ use tagline_metadata::Right;
 
 use super::deleted_topic_check::doubted_spaces;
 use super::{RequestContext, code_of};
-use crate::broker::tag_of;
+use crate::broker::{Found, tag_of};
 use crate::groups::{Committed, Identity, Partition};
 
 const MAX_METADATA_BYTES: usize = 4096;
 /// The first version that names topics by id.
 const TOPIC_ID_VERSION: i16 = 10;
 
-type Positions = BTreeMap<Partition, (Tag, Committed)>;
+pub(super) type Positions = BTreeMap<Partition, (Tag, Committed)>;
 
 pub async fn serve(
     call: &RequestContext<'_>,
     request: OffsetCommitRequest,
 ) -> OffsetCommitResponse {
-    // Of a partition that is named several times, only the last offset is saved.
     let (mut offsets, mut checks) = (BTreeMap::new(), Vec::new());
     for topic in &request.topics {
         let stream = match call.version() {
             TOPIC_ID_VERSION.. => call.caller.stream_by_id(Right::Read, topic.topic_id),
             _ => call.caller.stream(Right::Read, &topic.name),
         };
-        for partition in &topic.partitions {
-            let metadata = partition.committed_metadata.as_deref().unwrap_or_default();
-            let tag = match metadata.len() {
-                ..=MAX_METADATA_BYTES => tag_of(&stream, partition.partition_index),
-                _ => Err(OffsetMetadataTooLarge),
-            };
-            if let (Ok(tag), Ok(stream)) = (tag, &stream) {
-                let (space, offset) = (tag.space(), partition.committed_offset);
-                let committed =
-                    Committed { space, offset, unused_epoch: None, metadata: metadata.into() };
-                let key = (stream.name.clone(), partition.partition_index);
-                offsets.insert(key, (tag, committed));
-            }
-            checks.push(tag);
-        }
+        checks.extend(topic.partitions.iter().map(|it| {
+            add_position(
+                &mut offsets,
+                &stream,
+                it.partition_index,
+                it.committed_offset,
+                it.committed_metadata.as_deref(),
+            )
+        }));
     }
     let committed = commit(call, &request, offsets).await;
     let fails_whole = call.caller.library.lock().retries_only_whole_commits();
@@ -72,6 +65,25 @@ pub async fn serve(
             .with_topic_id(topic.topic_id)
     });
     OffsetCommitResponse::default().with_topics(topics.collect())
+}
+
+/// Of a partition that is named several times, only the last offset is kept.
+pub(super) fn add_position(
+    positions: &mut Positions,
+    stream: &Found,
+    partition: i32,
+    offset: i64,
+    metadata: Option<&str>,
+) -> Result<Tag, ResponseError> {
+    let metadata = metadata.unwrap_or_default();
+    if metadata.len() > MAX_METADATA_BYTES {
+        return Err(OffsetMetadataTooLarge);
+    }
+    let (tag, stream) = (tag_of(stream, partition)?, stream.as_ref().map_err(|error| *error)?);
+    let committed =
+        Committed { space: tag.space(), offset, unused_epoch: None, metadata: metadata.into() };
+    positions.insert((stream.name.clone(), partition), (tag, committed));
+    Ok(tag)
 }
 
 /// Gives the partitions whose offsets were left out, because they could not be checked.

@@ -1,4 +1,4 @@
-//! SyncGroup: answered once the leader's assignments are saved.
+//! SyncGroup: answered once the leader's assignments are saved, and earlier members' transactions have ended.
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{
@@ -50,6 +50,7 @@ async fn sync(
     }
     let assignment = seat.eventually(|coordinator, now| coordinator.sync(now, name, who, shares));
     let mut assignment = assignment.await?;
+    call.broker.offset_settler(&seat).await_earlier_members(name, who).await?;
     // Anyone who may use the group can give another member's id.
     let may_see = |topic: &str| call.caller.may_see(topic);
     let is_hidden = |topic: &Bytes| !may_see(&String::from_utf8_lossy(topic));

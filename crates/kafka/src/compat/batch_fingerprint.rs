@@ -28,7 +28,8 @@ const MAX_LISTED: u32 = 1 << 16;
 /// The start of the year 2100. It is fixed, so that every node judges a retry as it did the first try.
 const ABSURD_MS: u64 = 4_102_444_800_000;
 
-/// It is complete once it has been given each of the batch's records.
+/// It is complete once it has been given each of the batch's records. The default takes only their times.
+#[derive(Default)]
 pub struct Fingerprint {
     /// See [`tagline_log::RetryEvidence::checksum`].
     pub checksum: Option<NonZeroU32>,

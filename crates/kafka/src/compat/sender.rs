@@ -14,6 +14,7 @@ pub struct Sender {
     pub library: Library,
     is_like_kafkajs: bool,
     via: Option<ProducerConnection>,
+    is_transactional: bool,
 }
 
 impl Sender {
@@ -26,11 +27,21 @@ impl Sender {
             library,
             is_like_kafkajs,
             via: library.overtakes_unanswered_batches().then(pipeline),
+            is_transactional: false,
         }
+    }
+
+    /// It gets the plain rule of id, epoch and sequence. A new epoch aborts its transaction, so nothing that it
+    /// sends again under other numbers is stored twice.
+    pub fn transactional(library: Library) -> Self {
+        Self { library, is_transactional: true, ..Self::default() }
     }
 
     /// See [`Fingerprint::new`].
     pub fn fingerprint(&self, batch: Batch, has_objection: bool) -> Fingerprint {
+        if self.is_transactional {
+            return Fingerprint::default();
+        }
         let mut fingerprint = Fingerprint::new(batch, self.library, has_objection);
         if self.is_like_kafkajs {
             fingerprint.allow_for_kafkajs(batch);
@@ -40,6 +51,9 @@ impl Sender {
 
     /// The evidence that a batch's own records give.
     pub fn evidence(&self, fingerprint: &Fingerprint) -> RetryEvidence {
+        if self.is_transactional {
+            return RetryEvidence::NONE;
+        }
         RetryEvidence {
             checksum: fingerprint.checksum,
             second_checksum: fingerprint.second_checksum,
@@ -58,7 +72,7 @@ impl Sender {
         acknowledged: &Mutex<AcknowledgedBatches>,
         may_begin_midway: impl FnOnce() -> bool,
     ) {
-        if numbers.first == 0 {
+        if numbers.first == 0 && !self.is_transactional {
             (evidence.settled, evidence.exact_before) =
                 acknowledged.lock().hints(numbers, self.library);
         }

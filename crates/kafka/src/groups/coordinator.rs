@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 use tagline_log::NodeMemory;
+use tagline_log::transaction::TransactionId;
 use tagline_metadata::Catalog;
 use tokio::sync::oneshot;
 
@@ -17,11 +18,13 @@ use super::group::Group;
 use super::group_store::offset_bytes;
 use super::member::answer;
 use super::outlived::Outlived;
+use super::pending::{MAX_PENDING_BYTES, PendingOffsets, PendingTable};
 use super::quotas::{MAX_OFFSET_BYTES, Quotas, Resource};
 use super::{
     Admission, Change, Committed, GroupMetadata, GroupStore, GroupView, Identity, Join, Moment,
     Partition,
 };
+use crate::transactions::Holder;
 
 /// The part of [`MAX_OFFSET_BYTES`] which is kept for groups of up to [`SMALL_GROUP_BYTES`].
 const RESERVED_BYTES: usize = MAX_OFFSET_BYTES / 4;
@@ -42,6 +45,15 @@ const VACANT_RETENTION: Duration = Duration::from_secs(10 * 60);
 
 /// An answer that comes when other members have done their part.
 pub type Pending<T> = oneshot::Receiver<Result<T, ResponseError>>;
+
+/// A transaction that must end before a member may have its assignment.
+#[derive(Debug, PartialEq, Eq)]
+pub struct EarlierTransaction {
+    pub name: String,
+    pub id: TransactionId,
+    /// Whether the member that sent its offsets has left the group.
+    pub is_orphan: bool,
+}
 
 #[derive(Debug)]
 pub struct Coordinator {
@@ -235,6 +247,7 @@ impl Coordinator {
         Ok(())
     }
 
+    /// `offsets` must be in order.
     pub fn commit(
         &mut self,
         now: Duration,
@@ -244,24 +257,106 @@ impl Coordinator {
         offsets: Vec<(Partition, Committed)>,
     ) -> Result<(), ResponseError> {
         self.note_caller(now, name, who.member);
-        let growth = self.ledger.growth(name, &offsets);
-        let is_small = self.ledger.offset_bytes_of(name) + growth <= SMALL_GROUP_BYTES;
-        let reserved = if is_small { 0 } else { RESERVED_BYTES };
-        if growth > self.room_for(name, user, Resource::OffsetBytes, reserved) {
-            return Err(InvalidCommitOffsetSize);
-        } else if self.is_backed_up(|| offset_bytes(&offsets)) {
-            return Err(CoordinatorLoadInProgress);
-        }
+        self.check_room(name, user, self.ledger.growth(name, &offsets), || offset_bytes(&offsets))?;
         let group =
             if who.generation < 0 { self.find_or_found(now, name, user) } else { self.find(name) };
         group?.allow_commit(now, who)?;
-        Change::committing(name, offsets).for_each(|change| self.record(change));
+        let superseded = self.ledger.pending(name).map(|it| it.supersede(name, &offsets, u64::MAX));
+        Change::committing(name, offsets)
+            .chain(superseded.into_iter().flatten())
+            .for_each(|change| self.record(change));
         self.count(name);
         Ok(())
     }
 
+    /// Whether a group's offsets may grow by so much, through a change of about this size.
+    fn check_room(
+        &self,
+        name: &str,
+        user: u64,
+        growth: usize,
+        bytes: impl FnOnce() -> usize,
+    ) -> Result<(), ResponseError> {
+        let is_small = self.ledger.offset_bytes_of(name) + growth <= SMALL_GROUP_BYTES;
+        let reserved = if is_small { 0 } else { RESERVED_BYTES };
+        if growth > self.room_for(name, user, Resource::OffsetBytes, reserved) {
+            Err(InvalidCommitOffsetSize)
+        } else if self.is_backed_up(bytes) {
+            Err(CoordinatorLoadInProgress)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes a transaction's offsets from a member of the present generation, or from one who claims to be none.
+    pub fn add_pending(
+        &mut self,
+        now: Duration,
+        name: &str,
+        who: Identity<'_>,
+        (holder, id): (Holder<'_>, TransactionId),
+        offsets: Vec<(Partition, Committed)>,
+    ) -> Result<(), ResponseError> {
+        self.note_caller(now, name, who.member);
+        let (member, generation) = (who.member.into(), who.generation);
+        let sent =
+            PendingOffsets { name: holder.name.into(), member, generation, order: 0, offsets };
+        let entry = self.ledger.pending(name).unwrap_or(&PendingTable::default()).merged(id, sent);
+        if entry.bytes() > MAX_PENDING_BYTES {
+            return Err(InvalidCommitOffsetSize);
+        }
+        self.check_room(name, holder.owner, entry.bytes(), || entry.bytes())?;
+        if who.generation < 0 && who.member.is_empty() {
+            self.find_or_found(now, name, holder.owner)?.note_use(now);
+        } else {
+            self.find(name)?.hear_from(now, who)?;
+        }
+        self.record(Change::Pending((name.into(), id, Some(entry))));
+        self.count(name);
+        Ok(())
+    }
+
+    /// The transaction has committed. It may be told so any number of times.
+    pub fn commit_pending(&mut self, name: &str, id: TransactionId) {
+        let changes = self.ledger.pending(name).map(|it| it.commit(name, id));
+        changes.into_iter().flatten().for_each(|change| self.record(change));
+        self.count(name);
+    }
+
+    /// The transaction is aborted, or can be read everywhere.
+    pub fn forget_pending(&mut self, name: &str, id: TransactionId) {
+        if self.ledger.pending(name).is_some_and(|it| it.0.contains_key(&id)) {
+            self.record(Change::Pending((name.into(), id, None)));
+            self.count(name);
+        }
+    }
+
+    /// What a member must wait for before it has its assignment. While there is any, this counts as its heartbeat.
+    pub fn earlier_transactions(
+        &mut self,
+        now: Duration,
+        name: &str,
+        who: Identity<'_>,
+    ) -> Result<Vec<EarlierTransaction>, ResponseError> {
+        let group = self.groups.get_mut(name).ok_or(UnknownMemberId)?;
+        let entries = self.ledger.pending(name).into_iter().flat_map(|it| &it.0);
+        let earlier = Vec::from_iter(entries.filter_map(|(&id, entry)| {
+            let is_orphan = !group.has(&entry.member);
+            let is_anothers = !["", who.member].contains(&entry.member.as_str());
+            let is_earlier = is_anothers && (is_orphan || entry.generation != who.generation);
+            is_earlier.then(|| EarlierTransaction { name: entry.name.clone(), id, is_orphan })
+        }));
+        if !earlier.is_empty() {
+            group.heartbeat(now, who)?;
+        }
+        Ok(earlier)
+    }
+
     pub fn delete(&mut self, now: Duration, name: &str) -> Result<(), ResponseError> {
         self.groups.get(name).ok_or(GroupIdNotFound)?.unused_for(now).ok_or(NonEmptyGroup)?;
+        if self.ledger.pending(name).is_some_and(|it| it.unstable().next().is_some()) {
+            return Err(NonEmptyGroup);
+        }
         self.forget_outlived(name);
         self.remove(name.into());
         Ok(())
@@ -332,7 +427,7 @@ impl Coordinator {
             changed.extend(group.handle_tick(now).then(|| name.clone()));
             let is_vacant = || self.ledger.offsets(name).is_none_or(BTreeMap::is_empty);
             let unused = group.unused_for(now).unwrap_or_default();
-            if unused > VACANT_RETENTION && is_vacant() {
+            if unused > VACANT_RETENTION && is_vacant() && self.ledger.pending(name).is_none() {
                 expired.push(name.clone());
             }
         }
@@ -354,7 +449,9 @@ impl Coordinator {
             // The uptime is never faster than this node's clock, so the use was no later than this.
             let used = uptime.min(uptime_then + interval.saturating_sub(unused));
             let since = note.unwrap_or(Moment { uptime: used, logged });
-            if uptime.saturating_sub(since.uptime) > OFFSET_RETENTION {
+            if uptime.saturating_sub(since.uptime) > OFFSET_RETENTION
+                && self.ledger.pending(name).is_none()
+            {
                 expired.push(name.clone());
             } else if note.is_none() {
                 noted.push(Change::Unused(name.clone(), since));

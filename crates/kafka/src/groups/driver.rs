@@ -19,8 +19,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::coordinator::Pending;
 use super::group_log::{GroupLog, GroupLogError};
+use super::settling::keep_settling;
 use super::{Coordinator, shard_of};
 use crate::Host;
+use crate::transactions::Transactions;
 
 /// A journal that cannot be decoded will hardly be better soon, and each attempt costs a fence.
 const UNDECODABLE_PAUSE: Duration = Duration::from_secs(5);
@@ -34,6 +36,7 @@ type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
 #[derive(Clone)]
 pub struct Coordinators {
     host: Host,
+    transactions: Arc<Transactions>,
     coordinators: Arc<Mutex<BTreeMap<ShardId, Arc<CoordinatorHandle>>>>,
 }
 
@@ -43,6 +46,7 @@ pub struct CoordinatorHandle {
     desk: Mutex<Option<CoordinatorState>>,
     has_waiters: Notify,
     epoch: Instant,
+    pub(super) shard: ShardId,
 }
 
 struct CoordinatorState {
@@ -52,8 +56,8 @@ struct CoordinatorState {
 }
 
 impl Coordinators {
-    pub fn start(host: Host) -> Self {
-        let seats = Self { host, coordinators: Arc::default() };
+    pub fn start(host: Host, transactions: Arc<Transactions>) -> Self {
+        let seats = Self { host, transactions, coordinators: Arc::default() };
         tokio::spawn(seats.clone().follow_leadership());
         seats
     }
@@ -127,8 +131,14 @@ impl Coordinators {
             desk: Mutex::new(Some(CoordinatorState { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
             epoch: Instant::now(),
+            shard,
         });
         self.coordinators.lock().insert(shard, seat.clone());
+        tokio::spawn(keep_settling(
+            self.transactions.clone(),
+            self.host.client.clone(),
+            seat.clone(),
+        ));
         let (mut next_tick, mut next_ageing) = (Duration::ZERO, AGEING_INTERVAL);
         // The catalog's version when the offsets in deleted streams were last forgotten.
         let mut swept_version = 0;

@@ -294,6 +294,10 @@ impl Group {
         if matches!(self.phase, Phase::Syncing { .. }) { Err(RebalanceInProgress) } else { Ok(()) }
     }
 
+    pub fn note_use(&mut self, now: Duration) {
+        self.used = now;
+    }
+
     /// Says whether the group may have shrunk.
     pub fn handle_tick(&mut self, now: Duration) -> bool {
         let size = (self.invited.len(), self.members.len());
@@ -412,7 +416,11 @@ impl Group {
         (who.generation == self.generation).then_some(()).ok_or(IllegalGeneration)
     }
 
-    fn hear_from(&mut self, now: Duration, who: Identity) -> Result<&mut Member, ResponseError> {
+    pub fn hear_from(
+        &mut self,
+        now: Duration,
+        who: Identity,
+    ) -> Result<&mut Member, ResponseError> {
         self.check_current(who)?;
         let member = self.members.get_mut(who.member).ok_or(UnknownMemberId)?;
         member.heard = now;

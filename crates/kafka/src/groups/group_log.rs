@@ -11,7 +11,7 @@ use tagline_log::{
 use super::group_store::Piece;
 use super::{Change, GroupStore, Moment};
 
-const SPACE: u32 = 1;
+pub(super) const SPACE: u32 = 1;
 const WRITER: WriterId = WriterId(101);
 
 /// A record takes further changes until it has this size.

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tagline_log::transaction::TransactionId;
 
+use super::pending::{PendingOffsets, PendingTable};
 use crate::producer_ids::ANONYMOUS_OWNER;
 
 /// Offsets in one change. With the limit on their metadata, this keeps a change to about a MiB.
@@ -134,6 +136,9 @@ pub enum Change {
     /// Whether the group counts as one whose consumers have outlived a restore or a recovery.
     #[serde(with = "tagline_log::VariantSince::<21>")]
     Outlived((String, bool)),
+    /// What a transaction has sent to the group, or that it is over.
+    #[serde(with = "tagline_log::VariantSince::<22>")]
+    Pending((String, TransactionId, Option<PendingOffsets>)),
 }
 
 impl Change {
@@ -142,6 +147,7 @@ impl Change {
         match self {
             Self::Roster(_, roster) => roster.member_bytes(),
             Self::Offsets(_, offsets) => offset_bytes(offsets),
+            Self::Pending((.., entry)) => entry.as_ref().map_or(0, PendingOffsets::bytes),
             Self::Deleted(_)
             | Self::Unused(..)
             | Self::Founder(..)
@@ -172,6 +178,8 @@ impl Change {
 struct StoredGroup {
     roster: GroupMetadata,
     offsets: BTreeMap<Partition, Committed>,
+    pending: PendingTable,
+    /// Those that are pending count too.
     offset_bytes: usize,
     unused_since: Option<Moment>,
     founder: Option<u64>,
@@ -220,6 +228,14 @@ impl GroupStore {
                 account.offset_bytes -= freed;
                 self.offset_bytes -= freed;
             }
+            Change::Pending((group, id, entry)) => {
+                let (account, added) =
+                    (self.touch(group), entry.as_ref().map_or(0, PendingOffsets::bytes));
+                let freed = account.pending.0.remove(&id).map_or(0, |it| it.bytes());
+                account.pending.0.extend(entry.map(|it| (id, it)));
+                account.offset_bytes = account.offset_bytes + added - freed;
+                self.offset_bytes = self.offset_bytes + added - freed;
+            }
             Change::Unused(group, since) => self.touch(group).unused_since = Some(since),
             Change::Founder(group, user) => self.touch(group).founder = Some(user),
             Change::Outlived((group, true)) => _ = self.outlived.insert(group),
@@ -254,6 +270,23 @@ impl GroupStore {
 
     pub fn offsets(&self, group: &str) -> Option<&BTreeMap<Partition, Committed>> {
         self.accounts.get(group).map(|account| &account.offsets)
+    }
+
+    /// None unless the group has any.
+    pub fn pending(&self, group: &str) -> Option<&PendingTable> {
+        self.accounts.get(group).map(|account| &account.pending).filter(|it| !it.0.is_empty())
+    }
+
+    /// The group, the id and the name of each transaction that is pending, in one group or in all.
+    pub fn pending_transactions(
+        &self,
+        group: Option<&str>,
+    ) -> Vec<(String, TransactionId, String)> {
+        let bound = group.map_or(Bound::Unbounded, Bound::Included);
+        let entries = self.accounts.range::<str, _>((bound, bound)).flat_map(|(group, account)| {
+            account.pending.0.iter().map(|(&id, entry)| (group.clone(), id, entry.name.clone()))
+        });
+        entries.collect()
     }
 
     /// About how much memory the offsets of all groups take.
@@ -306,6 +339,10 @@ impl GroupStore {
             changes.push(Change::Roster(group.clone(), account.roster.clone()));
             changes.extend(account.founder.and_then(|user| Change::founding(group, user)));
             changes.extend(Change::committing(group, account.offsets.clone()));
+            let pending = account.pending.0.iter();
+            changes.extend(
+                pending.map(|(&id, it)| Change::Pending((group.clone(), id, Some(it.clone())))),
+            );
             changes.extend(account.unused_since.map(|since| Change::Unused(group.clone(), since)));
         }
         Piece { changes, next: None }

@@ -12,7 +12,11 @@ mod group_log;
 mod group_store;
 mod member;
 mod outlived;
+mod pending;
+#[cfg(test)]
+mod pending_tests;
 mod quotas;
+mod settling;
 #[cfg(test)]
 mod size_tests;
 mod survey;
@@ -29,6 +33,7 @@ pub use group_store::{
     Change, Committed, GroupMetadata, GroupStore, MemberMetadata, Moment, Partition,
 };
 pub use member::{Admission, Identity, Join, Joined, MemberView};
+pub use settling::{OffsetSettler, notices_tag, stage_notice};
 pub use survey::{GroupSummary, survey_groups};
 
 use tagline_log::ShardId;

@@ -14,14 +14,14 @@ use crate::producer_ids::ANONYMOUS_OWNER;
 
 const SESSION: Duration = Duration::from_secs(10);
 const REBALANCE: Duration = Duration::from_secs(60);
-const GROUP: &str = "readers";
+pub(super) const GROUP: &str = "readers";
 const RESTORED_AT: Duration = Duration::from_secs(1_800_000_000);
-const OUTSIDER: Identity = Identity { member: "", instance: None, generation: -1 };
+pub(super) const OUTSIDER: Identity = Identity { member: "", instance: None, generation: -1 };
 
 /// A coordinator, a clock, and everything that was logged.
-struct Scene {
-    coordinator: Coordinator,
-    now: Duration,
+pub(super) struct Scene {
+    pub(super) coordinator: Coordinator,
+    pub(super) now: Duration,
     log: Vec<Change>,
 }
 
@@ -43,25 +43,25 @@ fn request(member: &str, instance: Option<&str>, protocols: &[&str]) -> Join {
     }
 }
 
-fn joined(mut pending: Pending<Admission>) -> Joined {
+pub(super) fn joined(mut pending: Pending<Admission>) -> Joined {
     match pending.try_recv() {
         Ok(Ok(Admission::Joined(joined))) => joined,
         other => panic!("expected a place in a generation, got {other:?}"),
     }
 }
 
-fn who(joined: &Joined) -> Identity<'_> {
+pub(super) fn who(joined: &Joined) -> Identity<'_> {
     Identity { member: &joined.member, instance: None, generation: joined.generation }
 }
 
 impl Scene {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         let coordinator = Coordinator::resume(Duration::ZERO, 1, GroupStore::default());
         Self { coordinator, now: Duration::ZERO, log: Vec::new() }
     }
 
     /// A stable group of a leader and one other, each assigned its own id.
-    fn with_pair(instances: [Option<&str>; 2]) -> (Self, Joined, Joined) {
+    pub(super) fn with_pair(instances: [Option<&str>; 2]) -> (Self, Joined, Joined) {
         let mut scene = Self::new();
         let pending = instances.map(|instance| scene.send(request("", instance, &["range"])));
         scene.wait(GATHERING);
@@ -74,11 +74,11 @@ impl Scene {
         self.coordinator.join(self.now, GROUP, join)
     }
 
-    fn join(&mut self, member: &str) -> Pending<Admission> {
+    pub(super) fn join(&mut self, member: &str) -> Pending<Admission> {
         self.send(request(member, None, &["range"]))
     }
 
-    fn sync(&mut self, joined: &Joined) -> Pending<Bytes> {
+    pub(super) fn sync(&mut self, joined: &Joined) -> Pending<Bytes> {
         let shares = joined.members.iter().map(|it| (it.id.clone(), it.id.clone().into()));
         self.coordinator.sync(self.now, GROUP, who(joined), shares.collect())
     }
@@ -87,7 +87,7 @@ impl Scene {
         self.coordinator.heartbeat(self.now, GROUP, who(joined))
     }
 
-    fn commit(&mut self, who: Identity<'_>, offset: i64) -> Result<(), ResponseError> {
+    pub(super) fn commit(&mut self, who: Identity<'_>, offset: i64) -> Result<(), ResponseError> {
         let committed =
             Committed { space: 64, offset, unused_epoch: Some(1 << 24), metadata: "note".into() };
         self.coordinator.commit(
@@ -109,12 +109,12 @@ impl Scene {
     }
 
     /// Lets time pass for the shard as well.
-    fn age(&mut self, time: Duration) {
+    pub(super) fn age(&mut self, time: Duration) {
         self.wait(time);
         self.coordinator.handle_moment(self.now, Moment { uptime: self.now, logged: self.now });
     }
 
-    fn fail_over(&mut self) {
+    pub(super) fn fail_over(&mut self) {
         self.log.extend(self.coordinator.take_changes());
         let mut ledger = GroupStore::default();
         self.log.iter().for_each(|change| ledger.apply(change.clone()));

@@ -12,6 +12,7 @@ use tokio::time::{Instant, Sleep, timeout_at};
 use super::driver::{ClientDriver, DriverCommand, Receipt};
 use super::{Batch, ReadError, ReadKey, ReadSpec, Session, WriterKey, WriterSpec};
 use crate::protocol::{NodeQuery, Reply};
+use crate::transaction::Stage;
 use crate::validation::MAX_OPERATION_TAGS;
 use crate::{
     Answer, ClusterIdentity, Command, ConnectError, Contact, Failure, Fence, HolderId, Leader,
@@ -110,8 +111,27 @@ impl Client {
         shard: ShardId,
         items: Vec<PublishItem>,
     ) -> impl Future<Output = Result<Vec<Result<Published, Refusal>>, Failure>> + use<> {
+        self.offer(node, shard, Command::Publish(items))
+    }
+
+    /// The same for a transaction's batches.
+    pub fn stage(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        stage: Stage,
+    ) -> impl Future<Output = Result<Vec<Result<Published, Refusal>>, Failure>> + use<> {
+        self.offer(node, shard, Command::Stage(stage))
+    }
+
+    fn offer(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        command: Command,
+    ) -> impl Future<Output = Result<Vec<Result<Published, Refusal>>, Failure>> + use<> {
         let answer = self.request(move |task, caller| {
-            let call = task.session.call_once(node, shard, Command::Publish(items).into());
+            let call = task.session.call_once(node, shard, command.into());
             task.calls.insert(call, caller);
         });
         async {

@@ -171,6 +171,16 @@ impl Table {
 }
 
 impl ConnectionPermit {
+    /// How many connections the node had accepted before this one, however long it then stayed silent.
+    pub fn number(&self) -> u64 {
+        self.0.id
+    }
+
+    /// The number that the node's next connection will get.
+    pub fn next_number(&self) -> u64 {
+        self.0.connections.accepted.load(Relaxed)
+    }
+
     /// Notes that the client has logged in, or need not.
     pub fn let_in(&self) {
         self.0.connections.table.lock().remove_stranger(self.0.id);

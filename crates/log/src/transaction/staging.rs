@@ -10,7 +10,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
-use super::Producer;
+use super::{Producer, TransactionId};
 use crate::{MAX_RECORD_BYTES, ProducerSequence, PublishItem, Tag};
 
 /// The space of all staging tags. A shard gives each slot one, and uses it again once that has ended.
@@ -25,6 +25,8 @@ const HEADER_BYTES: usize = 28;
 pub struct Stage<B = Bytes> {
     pub(crate) owner: u64,
     pub(crate) producer: Producer,
+    /// Unless it is set, they go to the producer's latest slot.
+    pub(crate) number: Option<u64>,
     /// The data of each is a whole slice of the staging tag.
     pub(crate) items: Vec<PublishItem<B>>,
 }
@@ -41,7 +43,12 @@ impl Stage {
             slice.put_slice(&item.data);
             item.data = slice.into();
         }
-        Self { owner, producer, items }
+        Self { owner, producer, number: None, items }
+    }
+
+    /// Keeps it out of its producer's later transactions, however late it comes.
+    pub fn only_in(self, id: TransactionId) -> Self {
+        Self { number: Some(id.number), ..self }
     }
 }
 

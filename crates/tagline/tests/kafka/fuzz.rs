@@ -11,7 +11,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tagline_batch::{BatchBuilder, Compression};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, persist};
+use crate::transactions::{Teller, init_request};
 use crate::wire::*;
 
 /// Sound requests, which were all answered in a form that clients can decode.
@@ -42,6 +43,7 @@ impl Corpus {
         corpus.add_admin_requests();
         corpus.add_requests_by_id();
         corpus.add_tools_requests();
+        corpus.add_transaction_requests();
         for api in &corpus.announced.api_keys {
             let start = [api.api_key.to_be_bytes(), api.max_version.to_be_bytes()].concat();
             assert!(corpus.frames.iter().any(|it| it.starts_with(&start)), "{api:?} is untried");
@@ -102,6 +104,15 @@ impl Corpus {
         let unknown = delete_topics_request::DeleteTopicState::default().with_name(None);
         let unknown = unknown.with_topic_id(uuid::Uuid::max());
         self.add(DeleteTopicsRequest::default().with_topics(vec![unknown]));
+    }
+
+    fn add_transaction_requests(&mut self) {
+        self.add(init_request("other", 1000));
+        let teller = persist(|| Teller::new(&mut self.wire, "teller", 1000));
+        self.add(teller.add_request(&[0]));
+        self.add(teller.add_offsets_request());
+        self.add(teller.offset_request(1));
+        self.add(teller.end_request(false));
     }
 
     fn add_tools_requests(&mut self) {

@@ -44,8 +44,15 @@ fn every_served_api_is_announced_up_to_the_newest_version_that_the_library_has()
     for api in cluster.with_leader(|it| it.call_version(5, &ApiVersionsRequest::default())).api_keys
     {
         let key = ApiKey::try_from(api.api_key).unwrap();
-        // Its version 6 is marked as unstable, so no release of Kafka serves it.
-        let newest = if key == ApiKey::InitProducerId { 5 } else { key.valid_versions().max };
+        let newest = match key {
+            // Its version 6 is marked as unstable, so no release of Kafka serves it.
+            ApiKey::InitProducerId => 5,
+            // Only brokers send later ones.
+            ApiKey::AddPartitionsToTxn => 3,
+            // Later ones are for a cluster whose `transaction.version` is 2.
+            ApiKey::EndTxn | ApiKey::TxnOffsetCommit => 4,
+            _ => key.valid_versions().max,
+        };
         assert_eq!(api.max_version, newest, "{key:?}");
     }
 }

@@ -261,3 +261,46 @@ fn a_node_that_cannot_confirm_its_catalog_denies_no_right_job_or_stream() {
     peers.iter().for_each(|peer| peer.resume().unwrap());
     assert_eq!((deleted.filter_results[0].error_code, codes), (RequestTimedOut.code(), [503; 2]));
 }
+
+#[test]
+fn a_transactional_id_needs_the_write_right_on_its_name_and_belongs_to_one_user() {
+    let rig = Harness::start(1, 0);
+    run(&mut rig.as_member(), "user grant rob --write ads.").unwrap();
+    let id = |name: &'static str| TransactionalId(name.into());
+    let init = |user, name| {
+        let request = InitProducerIdRequest::default().with_transaction_timeout_ms(60_000);
+        call(&mut session(&rig, user), 4, &request.with_transactional_id(Some(id(name)))).unwrap()
+    };
+    let denied = TransactionalIdAuthorizationFailed.code();
+    assert_eq!(init("ann", "payroll").error_code, denied);
+    eventually("both have an id", || {
+        [init("ann", "ads.ann"), init("rob", "ads.rob")].iter().all(|it| it.error_code == 0)
+    });
+    let anns = init("ann", "ads.ann");
+    assert_eq!(init("rob", "ads.ann").error_code, denied);
+
+    let add = |user, topic| {
+        let topic = add_partitions_to_txn_request::AddPartitionsToTxnTopic::default()
+            .with_name(name(topic));
+        let request = AddPartitionsToTxnRequest::default()
+            .with_v3_and_below_transactional_id(id("ads.ann"))
+            .with_v3_and_below_producer_id(anns.producer_id)
+            .with_v3_and_below_producer_epoch(anns.producer_epoch)
+            .with_v3_and_below_topics(vec![topic.with_partitions(vec![0])]);
+        let topics =
+            call(&mut session(&rig, user), 3, &request).unwrap().results_by_topic_v3_and_below;
+        topics[0].results_by_partition[0].partition_error_code
+    };
+    assert_eq!(
+        [add("ann", "payroll"), add("rob", "ads.clicks"), add("ann", "ads.clicks")],
+        [TopicAuthorizationFailed.code(), denied, 0]
+    );
+    let abort = EndTxnRequest::default()
+        .with_transactional_id(id("ads.ann"))
+        .with_producer_id(anns.producer_id);
+    let abort = abort.with_producer_epoch(anns.producer_epoch);
+    assert_eq!(
+        ["rob", "ann"].map(|it| call(&mut session(&rig, it), 3, &abort).unwrap().error_code),
+        [denied, 0]
+    );
+}

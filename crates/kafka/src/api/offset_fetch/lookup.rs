@@ -41,6 +41,7 @@ impl<'a> Lookup<'a> {
         wanted: Option<&'a Wanted>,
     ) -> Result<Self, ResponseError> {
         let seat = call.caller.seat(group)?;
+        call.broker.offset_settler(&seat).catch_up(Some(group)).await?;
         let spaces = spaces_to_check(call, &seat, group, wanted)?;
         let doubted = doubted_spaces(call, group, spaces).await?;
         let bytes = seat.hastily(|coordinator, _| match wanted {
@@ -53,13 +54,23 @@ impl<'a> Lookup<'a> {
     }
 
     /// Copies the offsets, and has them confirmed by the deadline. Offsets in a deleted stream do not
-    /// carry over to a new one of its name.
+    /// carry over to a new one of its name. It also gives the partitions for which a transaction has sent offsets.
     pub async fn finish(
         self,
         call: &RequestContext<'_>,
         deadline: Option<Instant>,
-    ) -> Result<Offsets, ResponseError> {
+    ) -> Result<(Offsets, BTreeSet<Partition>), ResponseError> {
         let Self { group, wanted, seat, doubted, .. } = self;
+        // These are taken first, so that a commit in between leaves no old offset that passes for stable.
+        let unstable = seat.hastily(|coordinator, _| {
+            BTreeSet::from_iter(
+                coordinator
+                    .ledger()
+                    .pending(group)
+                    .into_iter()
+                    .flat_map(|it| it.unstable().cloned()),
+            )
+        })?;
         let mut offsets = seat.hastily(|coordinator, _| match wanted {
             None => coordinator.ledger().offsets(group).cloned().unwrap_or_default(),
             Some(wanted) => named(coordinator.ledger(), group, wanted)
@@ -89,7 +100,7 @@ impl<'a> Lookup<'a> {
             // A shard that is down must not keep the group from its other partitions.
             drop(timeout(REWIND_PATIENCE, rewind_from_last_gaps(call, floor, &mut offsets)).await);
         }
-        Ok(offsets)
+        Ok((offsets, unstable))
     }
 }
 

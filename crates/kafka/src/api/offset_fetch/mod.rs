@@ -8,7 +8,9 @@ mod lookup;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, UnknownTopicId};
+use kafka_protocol::ResponseError::{
+    self, CoordinatorLoadInProgress, UnknownTopicId, UnstableOffsetCommit,
+};
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestGroup;
 use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
@@ -45,6 +47,7 @@ struct Question {
 }
 
 pub async fn serve(call: &RequestContext<'_>, request: OffsetFetchRequest) -> OffsetFetchResponse {
+    let requires_stable = request.require_stable;
     let questions = questions_in(call, request);
     let mut begun = Vec::new();
     for lot in questions.chunks(CONCURRENT_GROUPS) {
@@ -67,7 +70,9 @@ pub async fn serve(call: &RequestContext<'_>, request: OffsetFetchRequest) -> Of
     let mut begun = questions.iter().zip(begun).peekable();
     while begun.peek().is_some() {
         let lot = begun.by_ref().take(CONCURRENT_GROUPS);
-        let answers = Vec::from_iter(lot.map(|(it, lookup)| it.answer(call, lookup, deadline)));
+        let answers = Vec::from_iter(
+            lot.map(|(it, lookup)| it.answer(call, lookup, deadline, requires_stable)),
+        );
         groups.extend(join_all(answers).await);
         tokio::task::coop::consume_budget().await;
     }
@@ -130,10 +135,11 @@ impl Question {
         call: &RequestContext<'_>,
         lookup: Result<Lookup<'_>, ResponseError>,
         deadline: Option<Instant>,
+        requires_stable: bool,
     ) -> OffsetFetchResponseGroup {
         let offsets = async { lookup?.finish(call, deadline).await }.await;
         let outcome = offsets.as_ref().map(drop).map_err(|error| *error);
-        let mut offsets = offsets.unwrap_or_default();
+        let (mut offsets, unstable) = offsets.unwrap_or_default();
         let all = if self.topics.is_none() { topics_in(call, &offsets) } else { Topics::new() };
         // The earliest versions have no other place for the group's error than its partitions.
         let is_listed = outcome.is_ok() || call.version() < GROUPS_VERSION;
@@ -145,7 +151,10 @@ impl Question {
             let answers = partitions.iter().map(|&partition| {
                 key.1 = partition;
                 let committed = offsets.remove(&key).map(|it| (it.offset, it.metadata));
-                let (offset, metadata) = committed.unwrap_or((-1, String::new()));
+                let is_unstable = requires_stable && code == 0 && unstable.contains(&key);
+                let code = if is_unstable { UnstableOffsetCommit.code() } else { code };
+                let (offset, metadata) =
+                    committed.filter(|_| !is_unstable).unwrap_or((-1, String::new()));
                 OffsetFetchResponsePartitions::default()
                     .with_partition_index(partition)
                     .with_error_code(code)

@@ -2,6 +2,7 @@
 
 use kafka_protocol::ResponseError::*;
 use tagline_batch::BatchError;
+use tagline_log::transaction::TransactionRefusal;
 use tagline_log::{Failure, Refusal, ShardLimit};
 
 use crate::api::ApiError;
@@ -42,6 +43,9 @@ pub fn explain(failure: Failure) -> ApiError {
         Failure::Refused(Refusal::Closed) => InvalidTopicException,
         Failure::Refused(Refusal::Invalid(_) | Refusal::StalePolicy(_)) => InvalidRequest,
         Failure::Refused(Refusal::Replaced | Refusal::StaleClaim(_)) => InvalidProducerEpoch,
+        // Unless it has skipped AddPartitionsToTxn, its transaction was aborted without its word. Kafka Streams
+        // recovers from this error, and not from `INVALID_TXN_STATE`.
+        Failure::Refused(Refusal::Transaction(TransactionRefusal::NotOpen)) => InvalidProducerEpoch,
         Failure::Refused(Refusal::OutOfOrder) => OutOfOrderSequenceNumber,
         Failure::Refused(Refusal::UnknownProducer) => UnknownProducerId,
         // No client sends the batch again after this, and none takes it to mean more than that.

@@ -1,4 +1,5 @@
-//! Produce: each batch is validated in full, and handed to the [accumulator](crate::accumulator).
+//! Produce: each batch is validated in full, and handed to the [accumulator](crate::accumulator), or
+//! [staged](staging) if it is part of a transaction.
 //!
 //! Whatever `acks` says, an answer means that a majority has synced the batch. Retries are
 //! recognised by the log, not here.
@@ -8,6 +9,7 @@ mod errors;
 mod keyless_records;
 mod packer;
 mod request;
+mod staging;
 mod validator;
 
 use std::sync::Arc;
@@ -16,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::{BoxFuture, Either};
 use kafka_protocol::ResponseError::{NotLeaderOrFollower, UnknownTopicId, UnknownTopicOrPartition};
 use tagline_log::{Failure, Refusal};
 use tokio::sync::oneshot;
@@ -54,7 +57,7 @@ pub async fn start<'a>(
     frame: Bytes,
 ) -> Result<Answer<'a>, CloseReason> {
     let request = Request::parse(&frame)?;
-    let Request { version, correlation_id, acks, timeout_ms, .. } = request;
+    let Request { version, correlation_id, acks, timeout_ms, is_transactional, .. } = request;
     let things: usize = request.topics.iter().map(|it| 1 + it.width).sum();
     caller.request_bytes.store(frame.len() + things * PARTITION_BYTES, Relaxed);
     caller.moves_records.store(true, Relaxed);
@@ -63,10 +66,16 @@ pub async fn start<'a>(
     let mut packer = Packer::new(caller, &frame, &request);
     packer.pack().await;
     let Packer { mut parcels, mut answers, .. } = packer;
-    let rest_bytes = hand_over(caller, &mut parcels);
     let timeout = millis(timeout_ms).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
-    let sent = submit(caller, parcels, frame.len(), timeout, acks != 0).await;
-    caller.request_bytes.store(rest_bytes, Relaxed);
+    let sent = if is_transactional {
+        let sent = Box::pin(staging::submit(caller, parcels, timeout)).await;
+        sent.into_iter().map(|(places, fates)| (places, Either::Right(fates))).collect()
+    } else {
+        let rest_bytes = hand_over(caller, &mut parcels);
+        let sent = submit(caller, parcels, frame.len(), timeout, acks != 0).await;
+        caller.request_bytes.store(rest_bytes, Relaxed);
+        sent
+    };
     let (deadline, library) = (Instant::now() + timeout, *caller.library.lock());
     let host = &caller.broker.host;
     let (moves, nodes) = {
@@ -134,8 +143,8 @@ async fn submit(
     request_bytes: usize,
     timeout: Duration,
     wants_answer: bool,
-) -> Vec<(Places, impl Future<Output = Fates> + use<>)> {
-    let (broker, connection) = (caller.broker, caller.connection);
+) -> Vec<(Places, Either<impl Future<Output = Fates> + use<>, BoxFuture<'static, Fates>>)> {
+    let (broker, connection) = (caller.broker, caller.connection.number());
     let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
     let patience = wants_answer.then_some(timeout);
     let mut turns = (!caller.feeds_job.load(Relaxed))
@@ -160,7 +169,10 @@ async fn submit(
             is_mixed,
             connection,
         };
-        sent.push((places, broker.accumulator.submit(now, shard, submission, request_bytes)));
+        sent.push((
+            places,
+            Either::Left(broker.accumulator.submit(now, shard, submission, request_bytes)),
+        ));
     }
     sent
 }

@@ -8,7 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use kafka_protocol::ResponseError::{self, *};
 use smallvec::SmallVec;
-use tagline_batch::{Batch, BatchError, Compression};
+use tagline_batch::{Batch, Compression, without_transaction};
 use tagline_log::{ShardId, Tag};
 use tagline_metadata::{Priority, Right, Stream};
 use uuid::Uuid;
@@ -23,6 +23,7 @@ use crate::api::{ApiError, ClientContext};
 use crate::broker::{Found, tag_of};
 use crate::compat::{BatchAnswer, BatchSequence, Sender};
 use crate::headroom::BACKGROUND_BYTES;
+use crate::transactions::are_served;
 
 /// After decompressing this much, other connections get a turn.
 const TURN_BYTES: usize = 1 << 20;
@@ -72,7 +73,10 @@ impl<'a, 'f> Packer<'a, 'f> {
             *library = library.having_sent(batch);
         }
         let pipeline = || caller.settled.lock().pipeline();
-        let sender = Sender::new(*library, request.has_version_of_kafkajs(), pipeline);
+        let sender = match request.is_transactional {
+            true => Sender::transactional(*library),
+            false => Sender::new(*library, request.has_version_of_kafkajs(), pipeline),
+        };
         let validator = Validator { sender, owner: caller.user(), ..Validator::default() };
         let topics = request.topics.iter().map(|it| (frame.slice_ref(it.key), it.width));
         let batches = Vec::with_capacity(request.topics.iter().map(|it| it.width).sum());
@@ -165,17 +169,22 @@ impl<'a, 'f> Packer<'a, 'f> {
         let is_numbered = || Batch::parse(data).is_ok_and(|batch| batch.producer().is_some());
         if !(-1..=1).contains(&self.request.acks) {
             return Err(InvalidRequiredAcks.into());
-        } else if self.request.is_transactional {
-            return Err(invalid(BatchError::Transactional));
+        } else if self.request.is_transactional
+            && !are_served(&self.caller.broker.host.catalog.borrow())
+        {
+            return Err(TransactionalIdAuthorizationFailed.into());
         } else if let Some(objection) =
             objection.take_if(|_| data.len() > MAX_BATCH_BYTES || !is_numbered())
         {
             return Err(objection);
         }
         let parcel = self.find_parcel(to, stream, home.ok_or(NotLeaderOrFollower)?, data);
+        let stored = match self.request.is_transactional {
+            true => without_transaction(data).map_err(invalid)?.into(),
+            false => self.frame.slice_ref(data),
+        };
         let Parcel { batches, places, .. } = &mut self.parcels[parcel];
-        let findings =
-            self.validator.validate(tag, self.frame.slice_ref(data), objection.is_some(), batches);
+        let findings = self.validator.validate(tag, stored, objection.is_some(), batches);
         self.work_bytes += findings.as_ref().map_or(TURN_BYTES, |it| it.unpacked_bytes);
         if findings.map_err(invalid)?.lacks_key && stream.cleanup.compacts() && objection.is_none()
         {

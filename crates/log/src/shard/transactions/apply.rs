@@ -23,19 +23,21 @@ impl ShardState {
     /// All that could be said against a batch is said here, because publishing it cannot be refused.
     pub(in crate::shard) fn stage<'a>(
         &mut self,
-        Stage { owner, producer, items }: Stage<&'a [u8]>,
+        Stage { owner, producer, number, items }: Stage<&'a [u8]>,
         effects: &mut Effects<'a>,
     ) -> Vec<Result<Published, Refusal>> {
         let bytes = items.iter().map(|item| item.data.len() as u64).sum();
         let open = self.transactions.slots.find_open(owner, producer, bytes);
+        let is_meant = |id: &TransactionId| number.is_none_or(|it| it == id.number);
         let (mut producers, now_ms) = (std::mem::take(&mut self.producers), self.clock.uptime_ms());
         let stage = |item: PublishItem<&'a [u8]>| {
             producers.limit_windows(self.tags.retired());
             let has_tag = |&id: &_| {
                 self.transactions.slots.get(id).is_some_and(|it| it.shares.contains_key(&item.tag))
             };
-            let id = open
-                .and_then(|id| Some(id).filter(has_tag).ok_or(TransactionRefusal::NotOpen.into()));
+            let id = open.and_then(|id| {
+                Some(id).filter(is_meant).filter(has_tag).ok_or(TransactionRefusal::NotOpen.into())
+            });
             let mut settle = |verdict| {
                 let verdict =
                     if let Ok(Verdict::Repeat(_)) = verdict { verdict } else { id.and(verdict) };

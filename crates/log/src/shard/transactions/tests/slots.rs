@@ -64,6 +64,11 @@ fn a_batch_needs_an_open_slot_of_its_own_epoch_and_owner_that_names_its_tag() {
     assert_eq!(others, [Err(Refusal::Replaced), Err(NOT_OPEN), Err(NOT_OPEN)]);
     let stranger = Stage::new(OWNER + 1, producer, vec![PublishItem::new(A, 1, None, "a".into())]);
     assert_eq!(shard.send(Command::Stage(stranger)), Err(NOT_OPEN));
+    let late = Stage::new(OWNER, producer, vec![PublishItem::new(A, 1, None, "a".into())]);
+    assert_eq!(
+        shard.send(Command::Stage(late.only_in(TransactionId { number: 2, ..id }))),
+        Err(NOT_OPEN)
+    );
 
     shard.stage_as(producer, A, 0, "a").unwrap();
     shard.commit(id, &[]).unwrap();

@@ -1,0 +1,282 @@
+//! What a producer asks of its coordinator. Its requests name only an id and an epoch, so the transaction that they
+//! mean is guessed from what this node last saw. A wrong guess changes nothing in the log, and is put right.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kafka_protocol::ResponseError::{self, *};
+use tagline_log::transaction::{
+    NameState, Phase, Producer, Standing, TransactionId, TransactionRefusal,
+};
+use tagline_log::{Failure, Refusal, ShardId, Tag};
+use tokio::time::sleep;
+
+use super::{Connection, Transactions};
+
+/// After this long the client is told to ask again, before it gives up its connection. The work goes on meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+
+/// Whom a request says that it is from.
+#[derive(Clone, Copy)]
+pub struct Holder<'a> {
+    pub name: &'a str,
+    pub owner: u64,
+    pub producer: Producer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionError {
+    Code(ResponseError),
+    /// The connection must be closed. See [`latest`](super::latest).
+    MayBeLate,
+}
+
+impl From<ResponseError> for TransactionError {
+    fn from(error: ResponseError) -> Self {
+        Self::Code(error)
+    }
+}
+
+/// Whatever may have happened, or may succeed later, gets an error after which every client asks again.
+fn explain(failure: Failure) -> ResponseError {
+    use TransactionRefusal::*;
+    let Failure::Refused(refusal) = failure else { return CoordinatorLoadInProgress };
+    match refusal {
+        Refusal::Replaced => ProducerFenced,
+        Refusal::Forbidden => TransactionalIdAuthorizationFailed,
+        Refusal::Transaction(UnknownName) => InvalidProducerIdMapping,
+        Refusal::Transaction(Unfinished | NotOpen) => ConcurrentTransactions,
+        Refusal::Transaction(TooManyOpen | TooManyTags | TooManyBytes) | Refusal::NoRoom(_) => {
+            // These answers have no room for words.
+            tracing::warn!("refused a transaction: {refusal}");
+            PolicyViolation
+        }
+        Refusal::Invalid(_) => InvalidRequest,
+        _ => CoordinatorLoadInProgress,
+    }
+}
+
+impl Holder<'_> {
+    fn is_current(&self, state: &NameState) -> bool {
+        state.holder == self.producer && state.standing == Standing::Current
+    }
+
+    /// Its transaction, if that is the name's last.
+    fn last(&self, state: &NameState) -> Option<(TransactionId, Phase)> {
+        state.last.as_ref().filter(|it| it.id.producer == self.producer).map(|it| (it.id, it.phase))
+    }
+
+    /// The answer to its `EndTxn`, given the state after that.
+    fn verdict(&self, state: &NameState, commits: bool) -> Result<(), ResponseError> {
+        let is_committed = match self.last(state) {
+            // The request may be about a later transaction, which a restore has undone.
+            _ if state.standing == Standing::Void
+                || state.holder.source != self.producer.source =>
+            {
+                return Err(ProducerFenced);
+            }
+            Some((_, Phase::Open)) => return Err(ConcurrentTransactions),
+            Some((_, Phase::Committing | Phase::Committed)) => true,
+            Some((_, Phase::Aborting | Phase::Aborted)) | None => false,
+        };
+        match (is_committed == commits, self.is_current(state)) {
+            (true, is_current) if commits || is_current => Ok(()),
+            (_, true) => Err(InvalidTxnState),
+            (_, false) => Err(ProducerFenced),
+        }
+    }
+}
+
+impl Transactions {
+    /// Does `work`, for as long as this node leads the name's home.
+    async fn coordinate<T, E: From<ResponseError>>(
+        &self,
+        name: &str,
+        work: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let (home, mut leading) = (self.home_of(name), self.host.leading.clone());
+        tokio::select! {
+            biased;
+            () = async { drop(leading.wait_for(|it| !it.contains_key(&home)).await) } => Err(NotCoordinator.into()),
+            outcome = work => outcome,
+            () = sleep(LONGEST_WAIT) => Err(CoordinatorLoadInProgress.into()),
+        }
+    }
+
+    async fn state_of(&self, holder: Holder<'_>) -> Result<NameState, ResponseError> {
+        let state = self
+            .name(holder.name)
+            .state()
+            .await
+            .map_err(explain)?
+            .ok_or(InvalidProducerIdMapping)?;
+        (state.owner == holder.owner).then_some(state).ok_or(TransactionalIdAuthorizationFailed)
+    }
+
+    /// The holder's open transaction, as its home has it now.
+    pub async fn open_id(&self, holder: Holder<'_>) -> Result<TransactionId, ResponseError> {
+        let state = self.state_of(holder).await?;
+        match holder.last(&state) {
+            _ if !holder.is_current(&state) => Err(ProducerFenced),
+            Some((id, Phase::Open)) => Ok(id),
+            _ => Err(InvalidTxnState),
+        }
+    }
+
+    /// Gives a name its next holder, once the last one's transaction has been settled.
+    pub async fn register(
+        &self,
+        (name, owner): (&str, u64),
+        fresh_source: u64,
+        timeout_ms: u32,
+        renews: Option<Producer>,
+    ) -> Result<Producer, ResponseError> {
+        self.coordinate(name, async {
+            let state = self
+                .name(name)
+                .register(owner, fresh_source, timeout_ms, renews)
+                .await
+                .map_err(explain)?;
+            self.latest.lock().note_next(name, state.next_id());
+            Ok(state.holder)
+        })
+        .await
+    }
+
+    /// Adds tags to the holder's open transaction, or opens its next with them. Each is given with its shard.
+    pub async fn add(
+        &self,
+        holder: Holder<'_>,
+        via: Connection,
+        tags: &[(Tag, ShardId)],
+    ) -> Result<(), ResponseError> {
+        let Holder { name, owner, producer } = holder;
+        self.coordinate(name, async {
+            let mut guess = self.latest.lock().guess(name, producer).map(|it| it.0);
+            loop {
+                let id = match guess {
+                    Some(id) => id,
+                    None => self.id_to_add_to(holder).await?,
+                };
+                // It may be open even if this fails.
+                self.latest.lock().note_open(name, id, via);
+                match self.name(name).open(owner, id, tags.to_vec()).await {
+                    Err(Failure::Refused(Refusal::Transaction(
+                        TransactionRefusal::NotOpen | TransactionRefusal::Unfinished,
+                    ))) if guess.take().is_some() => {}
+                    opened => return opened.map(drop).map_err(explain),
+                }
+            }
+        })
+        .await
+    }
+
+    async fn id_to_add_to(&self, holder: Holder<'_>) -> Result<TransactionId, ResponseError> {
+        let state = self.state_of(holder).await?;
+        match holder.last(&state) {
+            _ if !holder.is_current(&state) => Err(ProducerFenced),
+            Some((id, Phase::Open)) => Ok(id),
+            _ => Ok(state.next_id()),
+        }
+    }
+
+    /// Commits or aborts the holder's transaction, and returns once that has taken effect everywhere.
+    pub async fn end(
+        self: &Arc<Self>,
+        holder: Holder<'_>,
+        via: Connection,
+        commits: bool,
+    ) -> Result<(), TransactionError> {
+        self.coordinate(holder.name, async {
+            // Only the home's own state says which transaction is meant. This node may have lost the lead and
+            // got it back, and the producer may have gone on elsewhere meanwhile.
+            let guess = self.latest.lock().guess(holder.name, holder.producer);
+            let mut state = match guess {
+                Some((id, true)) if self.latest.lock().may_end(holder.name, id, via) => {
+                    self.decide(holder, id, commits).await?
+                }
+                _ => self.state_of(holder).await?,
+            };
+            if let Some((id, Phase::Open)) = holder.last(&state) {
+                if !self.latest.lock().may_end(holder.name, id, via) {
+                    return Err(TransactionError::MayBeLate);
+                }
+                state = self.decide(holder, id, commits).await?;
+            }
+            if let Some((id, Phase::Committing | Phase::Aborting)) = holder.last(&state) {
+                self.name(holder.name).close_slots(&state).await.map_err(explain)?;
+                self.latest.lock().note_next(holder.name, state.next_id());
+                let (this, name) = (Arc::clone(self), holder.name.to_owned());
+                tokio::spawn(async move { this.name(&name).finish(id).await });
+            }
+            Ok(holder.verdict(&state, commits)?)
+        })
+        .await
+    }
+
+    async fn decide(
+        &self,
+        holder: Holder<'_>,
+        id: TransactionId,
+        commits: bool,
+    ) -> Result<NameState, ResponseError> {
+        self.name(holder.name)
+            .decide(holder.owner, id, commits)
+            .await
+            .map_err(explain)?
+            .ok_or(InvalidProducerIdMapping)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::transaction::Transaction;
+
+    use super::*;
+
+    const PRODUCER: Producer = Producer { source: 1, epoch: 3 };
+
+    /// What a commit and an abort are told.
+    fn verdicts(
+        phase: Option<Phase>,
+        holder: Producer,
+        standing: Standing,
+    ) -> [Option<ResponseError>; 2] {
+        let id = TransactionId { producer: PRODUCER, number: 0 };
+        let last = phase.map(|phase| Transaction {
+            id,
+            phase,
+            deadline_ms: 0,
+            shards: Vec::new(),
+            may_be_torn: false,
+        });
+        let state = NameState { owner: 0, holder, standing, timeout_ms: 1, last };
+        [true, false].map(|commits| {
+            Holder { name: "", owner: 0, producer: PRODUCER }.verdict(&state, commits).err()
+        })
+    }
+
+    #[test]
+    fn a_repeat_gets_the_same_answer_and_the_opposite_is_refused() {
+        let told = |phase| verdicts(phase, PRODUCER, Standing::Current);
+        assert_eq!(told(Some(Phase::Committed)), [None, Some(InvalidTxnState)]);
+        assert_eq!([Some(Phase::Aborted), None].map(told), [[Some(InvalidTxnState), None]; 2]);
+        assert_eq!(told(Some(Phase::Open)), [Some(ConcurrentTransactions); 2]);
+    }
+
+    #[test]
+    fn a_replaced_producer_still_hears_of_its_commit_unless_a_restore_may_have_undone_a_later_one()
+    {
+        let (committed, fenced) = (Some(Phase::Committed), Some(ProducerFenced));
+        assert_eq!(
+            verdicts(committed, Producer { epoch: 4, ..PRODUCER }, Standing::Current),
+            [None, fenced]
+        );
+        assert_eq!(verdicts(committed, PRODUCER, Standing::Void), [fenced; 2]);
+        assert_eq!(
+            verdicts(committed, Producer { source: 2, epoch: 4 }, Standing::Current),
+            [fenced; 2]
+        );
+        assert_eq!(verdicts(Some(Phase::Aborted), PRODUCER, Standing::Lapsed), [fenced; 2]);
+    }
+}
