@@ -61,6 +61,14 @@ A JSON object behind an unknown id asks nothing, as in earlier releases. It is v
 
 The type of bare Protobuf is a stream's setting, but a job copies it into its parameters. A task that read the setting itself would decide differently after a takeover, and would need the catalog for any malformed record.
 
+## Following another registry
+
+The first plan had the controller copy all of the other registry's schemas in the background. That cannot show that an id does not exist, so a question on demand was needed anyway, and then it is all that is needed.
+It also copies only the schemas that are read, out of what may be a company's whole registry. The price is that a schema which is first met during an outage waits for its end.
+
+Versions are not copied, since a part of them would give wrong answers to `latest`. So the cluster's own API is closed while it follows.
+A plain 404 is taken for an outage, because a proxy gives one while its backend is being replaced. A server that lags behind its peers can truly deny a new id, which is why a denial must last two seconds. That figure is a guess.
+
 ## Comparing schemas
 
 `apache-avro` parses, but its `can_read` takes no names from references, and reports a union or an enum that only partly fits as a success of a second kind. Our own check is 170 lines.

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 import unittest
+import uuid
 from datetime import UTC, datetime
 from decimal import Decimal
 from typing import Any
@@ -149,6 +150,48 @@ class Readers(unittest.TestCase):
         self.assertEqual(cluster.run("stream", "read", "ads.clicks", "--user", "ann", **login), '{"n":65}\n')
         self.assertIn("no right", cluster.attempt("stream", "read", "ads.clicks", "--user", "bob", **login).stderr)
         self.assertEqual(cluster.run("stream", "read", "ads.clicks", "--user", "bob", "--raw", **login), "hA\n")
+
+
+class Following(unittest.TestCase):
+    def test_another_registrys_outage_or_refusal_delays_records_and_rejects_none(self) -> None:
+        other, cluster, password = Cluster("--secure"), Cluster(), "a-long-password"
+        self.addCleanup(other.close)
+        self.addCleanup(cluster.close)
+        authority = str(other.folder / "cluster/tls/ca.pem")
+        other.run("user", "add", "ann", "--admin", "*", TAGLINE_NEW_PASSWORD=password)
+        api = Api(other.address, f"ann:{password}", authority)
+        wait_for("the user", lambda: api("GET", "/subjects") == [])
+        follow = ["settings", "--schema-registry", f"https://ann@{other.address}", "--schema-registry-ca", authority]
+        self.assertIn("401", cluster.attempt(*follow, TAGLINE_REGISTRY_PASSWORD="wrong").stderr)
+        self.assertNotIn(password, cluster.run(*follow, TAGLINE_REGISTRY_PASSWORD=password))
+        self.assertEqual(Api(cluster.address).register("own", '"long"'), [42205])
+        cluster.run("stream", "create", "clicks", "--partitions", "1")
+        cluster.run("sql", "-e", "CREATE TABLE clicks (id STRING); CREATE TABLE ids (id STRING); INSERT INTO ids SELECT * FROM clicks")
+
+        api.register("a%2Fb.proto", 'syntax = "proto3"; message Place {}', schemaType="PROTOBUF")
+        references = [{"name": "a/b.proto", "subject": "a/b.proto", "version": 1}]
+        texts = [f'syntax = "proto3"; import "a/b.proto"; message Click {{ string id = 1; Place p{n} = 2; }}' for n in range(3)]
+        given = [api("POST", "/subjects/clicks-value/versions", schema=it, schemaType="PROTOBUF", references=references) for it in texts]
+
+        def click(schema: int, name: bytes) -> Any:
+            return "clicks", "", b"\0" + schema.to_bytes(4, "big") + b"\0\n\1" + name, None
+
+        def ids() -> str:
+            return "".join(it["id"] for it in objects(cluster.run("stream", "read", "ids")))
+
+        by_guid = [("__value_schema_id", b"\1" + uuid.UUID(given[1]["guid"]).bytes + b"\0")]
+        produce(cluster.address, [click(given[0]["id"], b"a"), click(9, b"x"), ("clicks", "", b"\n\1b", by_guid)])
+        wait_for("two rows", lambda: ids() == "ab")
+        other.supervisor.stop()
+        produce(cluster.address, [click(given[0]["id"], b"c"), click(given[2]["id"], b"d"), click(given[1]["id"], b"e")])
+        logs = cluster.folder / "cluster"
+        wait_for("the task to wait", lambda: any("Connection refused" in it.read_text() and "waiting for the schema" in it.read_text() for it in logs.rglob("*.log")))
+        wait_for("the row before that", lambda: ids() == "abc")
+        other.supervisor.start()
+        wait_for("all rows", lambda: ids() == "abcde")
+        self.assertEqual([it["error"] for it in objects(cluster.run("stream", "read", "ids-rejects"))], ["the schema 9 is not in the registry"])
+        cluster.run("settings", "--schema-registry", "none")
+        wait_for("its own API", lambda: Api(cluster.address)("GET", "/subjects") == [])
 
 
 class Outage(unittest.TestCase):

@@ -13,8 +13,8 @@ use crate::protocol::{Reply, Request, encode};
 
 /// The first format that has a registry.
 pub const REGISTRY_FORMAT: u32 = 22;
-/// A node that cannot reach the control shard gives up sooner than this.
-pub const SCHEMA_PATIENCE: Duration = Duration::from_secs(3);
+/// How long one node gets to answer. It goes on copying a schema from another registry after that.
+pub const SCHEMA_PATIENCE: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -36,7 +36,7 @@ pub struct SchemaQuery {
     pub user: Option<String>,
 }
 
-/// What a node's registry says. One that cannot tell gives no reply.
+/// What a node's registry says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SchemaAnswer {
     /// The schema, with its number.
@@ -45,6 +45,8 @@ pub enum SchemaAnswer {
     Absent,
     /// The user may see none of its subjects.
     Forbidden,
+    /// Why the node cannot tell just now.
+    Unknown(String),
 }
 
 /// A question on its way to the registry. Dropping it tells the asker to try elsewhere.
@@ -65,11 +67,9 @@ impl SchemaRequest {
 /// Why it is not known whether there is a schema.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SchemaLookupError {
-    /// No node has it, and none can reach the control shard.
-    #[error(
-        "the schema registry does not answer; `tagline status` shows whether shard 0 has a leader"
-    )]
-    Unavailable,
+    /// No node has it, and none can reach the control shard or the followed registry.
+    #[error("a schema cannot be looked up: {0}")]
+    Unavailable(String),
     /// See [`SchemaAnswer::Forbidden`].
     #[error("this user has no right over any subject of a schema that is needed")]
     Forbidden,
@@ -95,6 +95,7 @@ impl SchemaClient {
     ) -> Result<Option<(u32, SchemaTexts)>, SchemaLookupError> {
         let request = Request::Schema(SchemaQuery { name, user: self.user.clone() });
         let admin = Admin::new(self.admin.client().with_patience(SCHEMA_PATIENCE));
+        let mut cause = "no node answers".to_owned();
         let attempts = async {
             loop {
                 let topology = admin.client().topology().await;
@@ -119,13 +120,14 @@ impl SchemaClient {
                         Some(Reply::Schema(SchemaAnswer::Forbidden)) => {
                             return Err(SchemaLookupError::Forbidden);
                         }
+                        Some(Reply::Schema(SchemaAnswer::Unknown(why))) => cause = why,
                         _ => {}
                     }
                 }
                 sleep(RETRY_PAUSE).await;
             }
         };
-        timeout(PATIENCE, attempts).await.unwrap_or(Err(SchemaLookupError::Unavailable))
+        timeout(PATIENCE, attempts).await.unwrap_or(Err(SchemaLookupError::Unavailable(cause)))
     }
 
     /// Calls `read` until it has the schemas that it wants. The inner error says why the record is bad.

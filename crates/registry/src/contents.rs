@@ -12,7 +12,7 @@ use crate::compatibility::Level;
 use crate::error::{RegistryError, Result};
 
 /// How many schemas one may refer to, directly or not, and how much text those may have together.
-const MAX_REFERENCES: usize = 200;
+pub const MAX_REFERENCES: usize = 200;
 const MAX_REFERENCED_BYTES: usize = 4 << 20;
 
 /// A hash of a schema's canonical form and its references.
@@ -55,6 +55,15 @@ pub enum Change {
     SetMode {
         subject: String,
         mode: Option<Mode>,
+    },
+    /// These two tell more of a schema of a followed registry, whose versions are not copied.
+    AddUse {
+        id: u32,
+        subject: String,
+    },
+    AddGuid {
+        id: u32,
+        guid: Digest,
     },
 }
 
@@ -139,6 +148,8 @@ impl Contents {
                     self.subjects.insert(subject, versions);
                 }
             }
+            Change::AddUse { id, subject } => _ = self.uses.insert((id, subject)),
+            Change::AddGuid { id, guid } => _ = self.ids.insert(guid, id),
             Change::SetLevel { subject, level } => set(&mut self.levels, subject, level),
             Change::SetMode { subject, mode } => set(&mut self.modes, subject, mode),
         }

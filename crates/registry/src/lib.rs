@@ -2,6 +2,7 @@
 //!
 //! It is one tag on the control shard, whose entries are changes to its contents. Each node has a copy, and any
 //! node may append (`store`). `rules` decides what a request changes, `api` speaks HTTP, and `readers` serves jobs.
+//! It may instead take its schemas from someone else's registry (`upstream`).
 //!
 //! An id stands for one schema for good, whatever is deleted or restored (`ids`).
 
@@ -15,12 +16,13 @@ mod readers;
 mod rights;
 mod rules;
 mod store;
+mod upstream;
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tagline_log::Client;
+use tagline_log::{Client, Stamp};
 use tagline_metadata::{Catalog, SavedFile, SchemaRequest};
 use tokio::sync::{mpsc, watch};
 
@@ -28,6 +30,7 @@ pub use api::routes;
 pub use contents::Entry;
 pub use rights::Caller;
 use store::{ControlShard, Store};
+pub use upstream::Upstream;
 
 /// One node's part of the registry. Clones share it.
 #[derive(Clone)]
@@ -40,13 +43,14 @@ impl Registry {
     pub fn start(
         client: Client,
         catalog: watch::Receiver<Catalog>,
+        logged_catalog: watch::Receiver<(Stamp, Catalog)>,
         dir: &Path,
         requests: mpsc::Receiver<SchemaRequest>,
     ) -> io::Result<Self> {
         let file = SavedFile::new(dir, "schemas", client.cluster().id);
-        let log = ControlShard::new(client, catalog.clone());
+        let log = ControlShard::new(client, catalog.clone(), logged_catalog);
         let store = Arc::new(Store::new(log, file.load().unwrap_or_default()));
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.spawn(file.keep_up(store.subscribe(), |_| {}));
         runtime.spawn(Arc::clone(&store).follow());
         let serving = readers::serve(Arc::clone(&store), catalog, requests);

@@ -9,16 +9,23 @@ use tokio::sync::{Semaphore, mpsc, watch};
 use crate::contents::Contents;
 use crate::rights::Caller;
 use crate::store::{ControlShard, Store};
+use crate::upstream::Follower;
 
-/// How many questions may wait for the control shard. Further ones are told to try elsewhere.
+/// How many questions may wait for the control shard or another registry. Further ones are told to try elsewhere.
 const MAX_WAITING: usize = 4096;
+
+struct Desk {
+    store: Arc<Store<ControlShard>>,
+    follower: parking_lot::Mutex<Option<Arc<Follower>>>,
+}
 
 pub async fn serve(
     store: Arc<Store<ControlShard>>,
     catalog: watch::Receiver<Catalog>,
     mut requests: mpsc::Receiver<SchemaRequest>,
 ) {
-    let places = Arc::new(Semaphore::new(MAX_WAITING));
+    let (desk, places) =
+        (Arc::new(Desk { store, follower: None.into() }), Arc::new(Semaphore::new(MAX_WAITING)));
     while let Some(request) = requests.recv().await {
         let account =
             request.query.user.as_ref().map(|it| catalog.borrow().accounts.get(it).cloned());
@@ -26,39 +33,75 @@ pub async fn serve(
             request.answer(SchemaAnswer::Forbidden);
             continue;
         }
-        let caller = Caller(account.flatten().map(Arc::unwrap_or_clone));
-        if let SchemaName::Id(_) = request.query.name
-            && let found @ SchemaAnswer::Found(..) =
-                answer(&store.copy(), &caller, &request.query.name)
+        let (caller, copy) =
+            (Caller(account.flatten().map(Arc::unwrap_or_clone)), desk.store.copy());
+        if let SchemaName::Id(id) = request.query.name
+            && let found @ SchemaAnswer::Found(..) = show(&copy, &caller, number_of(&copy, id))
         {
             request.answer(found);
         } else if let Ok(place) = Arc::clone(&places).try_acquire_owned() {
-            let store = Arc::clone(&store);
+            let desk = Arc::clone(&desk);
             tokio::spawn(async move {
-                if let Ok(contents) = store.confirmed().await {
-                    let answer = answer(&contents, &caller, &request.query.name);
-                    request.answer(answer);
-                }
+                let answer = desk.find(&caller, &request.query.name).await;
+                request
+                    .answer(answer.unwrap_or_else(|it| SchemaAnswer::Unknown(format!("{it:#}"))));
                 drop(place);
             });
         }
     }
 }
 
-fn answer(contents: &Contents, caller: &Caller, name: &SchemaName) -> SchemaAnswer {
-    let id = match name {
-        SchemaName::Id(SchemaId::Id(id)) => Some(*id),
-        SchemaName::Id(SchemaId::Guid(guid)) => contents.id_of(guid),
-        SchemaName::Latest(subject) if !caller.may_see(subject) => return SchemaAnswer::Forbidden,
-        SchemaName::Latest(subject) => contents.version(subject, None, false).ok().map(|it| it.1),
-    };
+impl Desk {
+    async fn find(&self, caller: &Caller, name: &SchemaName) -> anyhow::Result<SchemaAnswer> {
+        if matches!(name, SchemaName::Latest(subject) if !caller.may_see(subject)) {
+            return Ok(SchemaAnswer::Forbidden);
+        }
+        let (contents, follower) = futures::join!(self.store.confirmed(), self.follower());
+        let (contents, follower) = (contents?, follower?);
+        let id = match name {
+            SchemaName::Id(id) => number_of(&contents, *id),
+            SchemaName::Latest(_) if follower.is_some() => None,
+            SchemaName::Latest(subject) => {
+                contents.version(subject, None, false).ok().map(|it| it.1)
+            }
+        };
+        match (show(&contents, caller, id), follower) {
+            // The schema may also have gained a subject that the caller can see.
+            (SchemaAnswer::Absent | SchemaAnswer::Forbidden, Some(follower)) => {
+                let copied = follower.copy(&self.store, name).await?;
+                Ok(show(&self.store.copy(), caller, copied.or(id)))
+            }
+            (answer, _) => Ok(answer),
+        }
+    }
+
+    /// It goes by a confirmed catalog, since a node that had yet to hear of another registry would deny its schemas.
+    async fn follower(&self) -> anyhow::Result<Option<Arc<Follower>>> {
+        let Some(settings) = self.store.log.followed_registry().await? else { return Ok(None) };
+        let mut known = self.follower.lock();
+        if known.as_ref().is_none_or(|it| !it.follows(&settings)) {
+            *known = Some(Arc::new(Follower::new(settings)?));
+        }
+        Ok(known.clone())
+    }
+}
+
+fn number_of(contents: &Contents, id: SchemaId) -> Option<u32> {
+    match id {
+        SchemaId::Id(id) => Some(id),
+        SchemaId::Guid(guid) => contents.id_of(&guid),
+    }
+}
+
+fn show(contents: &Contents, caller: &Caller, id: Option<u32>) -> SchemaAnswer {
     let Some((id, schema)) = id.and_then(|id| Some((id, contents.schemas.get(&id)?))) else {
         return SchemaAnswer::Absent;
     };
     if !caller.may_see_schema(contents, id) {
         return SchemaAnswer::Forbidden;
     }
-    let references = contents.resolve(&schema.references).expect("it was registered with them");
+    // Only a copied schema can be over the limits. It then does not compile.
+    let references = contents.resolve(&schema.references).unwrap_or_default();
     let references = references.into_iter().map(|it| (it.0.into(), it.1.into())).collect();
     SchemaAnswer::Found(
         id,

@@ -22,7 +22,7 @@ impl Caller {
 
     /// Whether they may see any subject that has ever had the schema.
     pub(crate) fn may_see_schema(&self, contents: &Contents, id: u32) -> bool {
-        contents.subjects_of(id).any(|subject| self.may_see(subject))
+        self.may_see("") || contents.subjects_of(id).any(|subject| self.may_see(subject))
     }
 
     pub(crate) fn check_sees(&self, subject: &str) -> Result<()> {

@@ -21,6 +21,8 @@ pub(super) struct SchemaFetch {
     /// When to ask another node.
     retry_at: Duration,
     answer: Option<Option<SchemaTexts>>,
+    /// Why the last node could not tell.
+    cause: String,
 }
 
 impl SchemaFetch {
@@ -42,12 +44,18 @@ impl SchemaFetch {
         let wanted = task.schemas().wanted();
         fetch.take_if(|it| Some(it.id) != wanted).into_iter().for_each(|it| it.close(link));
         let Some(id) = wanted else { return };
-        let fetch =
-            fetch.get_or_insert(Self { id, attempts: 0, call: None, retry_at: now, answer: None });
+        let fetch = fetch.get_or_insert(Self {
+            id,
+            attempts: 0,
+            call: None,
+            retry_at: now,
+            answer: None,
+            cause: "no node answers".into(),
+        });
         if now < fetch.retry_at {
             return;
         } else if fetch.attempts == QUICK_ATTEMPTS {
-            tracing::warn!(task = ?link.task, %id, "waiting for the schema registry to tell of a record's schema");
+            tracing::warn!(task = ?link.task, %id, cause = fetch.cause, "waiting for the schema registry to tell of a record's schema");
         }
         fetch.call.take().into_iter().for_each(|call| link.cancel(call));
         let nodes = &link.session.topology().nodes;
@@ -70,6 +78,7 @@ impl SchemaFetch {
         self.answer = match reply {
             Some(Reply::Schema(SchemaAnswer::Found(_, texts))) => Some(Some(texts)),
             Some(Reply::Schema(SchemaAnswer::Absent)) => Some(None),
+            Some(Reply::Schema(SchemaAnswer::Unknown(cause))) => (self.cause = cause, None).1,
             _ => None,
         };
         let is_quick = self.answer.is_some() || self.attempts < QUICK_ATTEMPTS;

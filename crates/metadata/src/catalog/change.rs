@@ -76,6 +76,9 @@ pub enum Change {
     /// Passes over so many spaces and job ids, which changes that a recovery has lost may have handed out.
     #[serde(with = "tagline_log::VariantSince::<21>")]
     SkipIds(u32),
+    /// Sets [`Catalog::followed_registry`].
+    #[serde(with = "tagline_log::VariantSince::<22>")]
+    FollowRegistry(Option<crate::FollowedRegistry>),
 }
 
 impl Catalog {
@@ -90,6 +93,7 @@ impl Catalog {
                 );
                 self.jobs_used = self.jobs_used.saturating_add(count);
             }
+            Change::FollowRegistry(followed) => self.followed_registry = followed,
             Change::Settings(settings) => self.settings = settings,
             Change::Node(id, node) => {
                 let old = self.nodes.insert(id, node.clone());

@@ -36,6 +36,7 @@ impl fmt::Debug for ConnectorSecret {
 
 impl Catalog {
     pub(super) fn hide_connector_secrets(&mut self) {
+        self.followed_registry.iter_mut().for_each(|it| it.login = ConnectorSecret::default());
         for (id, mut job) in self.jobs.clone() {
             if job.plan.connector.is_some() {
                 Arc::make_mut(&mut job).plan.connector = Some(ConnectorSecret::default());

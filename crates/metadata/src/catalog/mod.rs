@@ -7,6 +7,7 @@ mod account;
 mod change;
 mod cleanup;
 mod connector;
+mod followed_registry;
 mod job;
 mod lineage;
 mod locations;
@@ -30,6 +31,7 @@ pub use account::*;
 pub use change::Change;
 pub use cleanup::{Cleanup, CleanupPolicy};
 pub use connector::ConnectorSecret;
+pub use followed_registry::FollowedRegistry;
 pub use job::*;
 pub use lineage::*;
 pub use member::*;
@@ -98,6 +100,9 @@ pub struct Catalog {
     /// See [`Topology::raised_format`].
     #[serde(with = "tagline_log::FieldSince::<19>")]
     raised_format: u32,
+    /// The schema registry that the cluster's own copies from.
+    #[serde(with = "tagline_log::FieldSince::<22>")]
+    pub followed_registry: Option<FollowedRegistry>,
 }
 
 impl Catalog {

@@ -136,6 +136,9 @@ pub enum Edit {
     /// As [`Self::DeleteStream`], but only if it has this space. A newer stream of that name is spared.
     #[serde(with = "VariantSince::<22>")]
     DeleteStreamInSpace((String, u32)),
+    /// Sets [`Catalog::followed_registry`].
+    #[serde(with = "tagline_log::VariantSince::<22>")]
+    FollowRegistry(Option<crate::FollowedRegistry>),
 }
 
 impl Edit {
@@ -336,6 +339,7 @@ impl Catalog {
                 settings.replicas.map_or(Ok(()), |wanted| self.check_replicas(wanted))?;
                 Change::Settings(settings)
             }
+            Edit::FollowRegistry(followed) => Change::FollowRegistry(followed.clone()),
             Edit::AddNode(id, node) => self.add_node(*id, node)?,
             Edit::User(name, edit) => self.edit_user(name, edit)?,
             Edit::Drain(id, drain) => self.drain(*id, *drain)?,

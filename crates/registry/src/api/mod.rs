@@ -6,9 +6,9 @@ mod subjects;
 mod wire;
 
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderValue, header};
-use axum::middleware::map_response;
+use axum::middleware::{map_request_with_state, map_response};
 use axum::response::Response;
 use axum::routing::{any, get, post};
 use serde_json::json;
@@ -54,9 +54,18 @@ pub fn routes(registry: Registry) -> Router {
         // On this answer, serializers name the subject after the topic.
         .route("/associations", absent())
         .route("/associations/{*rest}", absent())
+        .route_layer(map_request_with_state(registry.clone(), refuse_if_following))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .layer(map_response(close))
         .with_state(registry)
+}
+
+/// It then has only some of the other's schemas, and none of its versions.
+async fn refuse_if_following(
+    State(registry): State<Registry>,
+    request: Request,
+) -> Result<Request> {
+    registry.store.log.check_is_own().map(|()| request)
 }
 
 /// A node has few connections for HTTP, and a fleet of producers that starts together would keep them all idle.

@@ -7,7 +7,7 @@ use tagline_log::{
     Client, Cursor, Failure, Order, Position, ReadSpec, Reader, Record, Refusal, ShardId, Stamp,
     Start, Tag, WriterId, WriterSpec,
 };
-use tagline_metadata::{Catalog, REGISTRY_FORMAT, Rejection};
+use tagline_metadata::{Catalog, ConfirmedCatalog, FollowedRegistry, REGISTRY_FORMAT, Rejection};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
 
@@ -27,12 +27,33 @@ const DECISIONS_AT_ONCE: usize = 2;
 pub struct ControlShard {
     client: Client,
     catalog: watch::Receiver<Catalog>,
+    logged_catalog: watch::Receiver<(Stamp, Catalog)>,
     cores: Arc<Semaphore>,
 }
 
 impl ControlShard {
-    pub fn new(client: Client, catalog: watch::Receiver<Catalog>) -> Self {
-        Self { client, catalog, cores: Arc::new(Semaphore::new(DECISIONS_AT_ONCE)) }
+    pub fn new(
+        client: Client,
+        catalog: watch::Receiver<Catalog>,
+        logged_catalog: watch::Receiver<(Stamp, Catalog)>,
+    ) -> Self {
+        Self { client, catalog, logged_catalog, cores: Arc::new(Semaphore::new(DECISIONS_AT_ONCE)) }
+    }
+
+    /// The registry that the cluster follows, as of the call.
+    pub async fn followed_registry(&self) -> Result<Option<FollowedRegistry>> {
+        let catalog = ConfirmedCatalog::read(&self.client, &self.logged_catalog).await;
+        Ok(catalog.map_err(|_| Failure::Unknown)?.followed_registry.clone())
+    }
+
+    /// Fails if the node knows that the cluster follows another registry.
+    pub fn check_is_own(&self) -> Result<()> {
+        self.catalog.borrow().followed_registry.as_ref().map_or(Ok(()), |it| {
+            let urls = it.urls.join(",");
+            Err(RegistryError::NotPermitted(format!(
+                "this cluster follows the registry at {urls}; use that"
+            )))
+        })
     }
 
     fn reader(&self, after: Stamp, through: Option<Stamp>) -> Reader {

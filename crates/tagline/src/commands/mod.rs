@@ -7,6 +7,7 @@ mod catalog;
 mod certs;
 mod clock;
 mod drain;
+mod followed_registry;
 mod init;
 mod job;
 mod log;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_metadata::{Admin, Edit, Setting, Settings};
+use tagline_metadata::{Admin, Catalog, Edit, Setting, Settings};
 use tagline_security::ClusterArg;
 
 use crate::output;
@@ -16,6 +16,8 @@ pub struct Args {
     /// How many replicas each shard has, 3 or 5. `tagline wait` ends when all have that many
     #[arg(long, value_name = "N")]
     replicas: Option<u8>,
+    #[command(flatten)]
+    registry: super::followed_registry::RegistryArgs,
 }
 
 #[derive(clap::Args)]
@@ -37,14 +39,19 @@ pub struct Changes {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let admin = args.cluster.connect().await?;
     let changes = args.changes.list().chain(args.replicas.map(Setting::Replicas));
-    let settings = configure(&admin, changes.collect()).await?;
-    Ok(output::json(&settings)?)
+    let version = args.registry.apply(&admin).await?;
+    let catalog = configure(&admin, changes.collect(), version).await?;
+    let mut shown = serde_json::to_value(settings_of(&catalog))?;
+    if let Some(followed) = &catalog.followed_registry {
+        shown["schema_registry"] = followed.urls.join(",").into();
+    }
+    Ok(output::json(&shown)?)
 }
 
 impl Changes {
     /// Makes the changes, if there are any, and returns the settings.
     pub async fn apply(&self, admin: &Admin) -> anyhow::Result<Settings> {
-        configure(admin, self.list().collect()).await
+        Ok(settings_of(&configure(admin, self.list().collect(), None).await?))
     }
 
     fn list(&self) -> impl Iterator<Item = Setting> {
@@ -58,10 +65,21 @@ impl Changes {
     }
 }
 
-async fn configure(admin: &Admin, changes: Vec<Setting>) -> anyhow::Result<Settings> {
-    let catalog = match changes.is_empty() {
-        true => super::catalog::to_show(admin, |_| true).await?,
-        false => admin.catalog_with(admin.edit(Edit::Configure(changes)).await?).await?,
-    };
-    Ok(Settings { replicas: Some(catalog.data_replicas() as u8), ..catalog.settings })
+/// Gives a catalog with the changes, and of at least the version `edited`.
+async fn configure(
+    admin: &Admin,
+    changes: Vec<Setting>,
+    mut edited: Option<u64>,
+) -> anyhow::Result<Catalog> {
+    if !changes.is_empty() {
+        edited = Some(admin.edit(Edit::Configure(changes)).await?);
+    }
+    Ok(match edited {
+        Some(version) => admin.catalog_with(version).await?,
+        None => super::catalog::to_show(admin, |_| true).await?,
+    })
+}
+
+fn settings_of(catalog: &Catalog) -> Settings {
+    Settings { replicas: Some(catalog.data_replicas() as u8), ..catalog.settings }
 }

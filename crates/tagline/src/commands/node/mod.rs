@@ -150,7 +150,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(gatekeeper) = gatekeeper.clone() {
         kafka.spawn(gatekeeper.receive(visitors));
     }
-    let registry = Registry::start(client.clone(), agent.catalog(), &args.dir, schema_requests)?;
+    let registry = Registry::start(
+        client.clone(),
+        agent.catalog(),
+        agent.logged_catalog(),
+        &args.dir,
+        schema_requests,
+    )?;
     let console = tagline_console::Host {
         node: id,
         admin: admin.clone(),

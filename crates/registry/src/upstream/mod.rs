@@ -1,0 +1,252 @@
+//! Following another registry. A schema is copied into the log, under its own id, when a reader first needs it.
+//!
+//! So tasks never speak HTTP, and a schema that has been read once needs the other registry no more.
+
+mod http;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Deserialize;
+use tagline_metadata::{FollowedRegistry, SchemaName};
+use tagline_schema::{Format, SchemaId};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
+
+use self::http::Said;
+pub use self::http::Upstream;
+use crate::contents::{Change, Contents, Digest, MAX_REFERENCES, Reference, Schema};
+use crate::rights::Caller;
+use crate::store::{ControlShard, Store};
+
+/// One of a registry's servers may not know yet of a schema that another has just registered. So it is believed that
+/// there is none only this long after it first said so.
+const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// No new schema's id is further than this above the highest that has been copied. Damaged records' ids mostly are.
+const PLAUSIBLE_LEAD: u32 = 10_000_000;
+const MAX_REMEMBERED_ABSENCES: usize = 10_000;
+const COPIES_AT_ONCE: usize = 8;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Fetched {
+    id: Option<u32>,
+    guid: Option<String>,
+    schema: String,
+    schema_type: Option<String>,
+    references: Option<Vec<FetchedReference>>,
+}
+
+#[derive(Clone, Deserialize)]
+struct FetchedReference {
+    name: String,
+    subject: String,
+    version: i32,
+}
+
+#[derive(Deserialize)]
+struct Use {
+    subject: String,
+}
+
+#[derive(Deserialize)]
+struct Numbered {
+    id: u32,
+}
+
+/// A node's dealings with the followed registry.
+pub struct Follower {
+    upstream: Upstream,
+    /// When each schema was first said not to exist.
+    absences: parking_lot::Mutex<BTreeMap<SchemaId, Instant>>,
+    turns: Semaphore,
+}
+
+impl Follower {
+    pub fn new(settings: FollowedRegistry) -> anyhow::Result<Self> {
+        let (absences, turns) = (Default::default(), Semaphore::new(COPIES_AT_ONCE));
+        Ok(Self { upstream: Upstream::new(settings)?, absences, turns })
+    }
+
+    pub fn follows(&self, settings: &FollowedRegistry) -> bool {
+        self.upstream.settings == *settings
+    }
+
+    /// Copies a schema with all that it refers to, and gives its id, unless the other registry has none.
+    pub async fn copy(
+        &self,
+        store: &Store<ControlShard>,
+        name: &SchemaName,
+    ) -> anyhow::Result<Option<u32>> {
+        let _turn = self.turns.acquire().await?;
+        let Some(mut root) = self.fetch_surely(&store.copy(), name).await? else { return Ok(None) };
+        let id = match name {
+            SchemaName::Id(SchemaId::Id(id)) => *id,
+            SchemaName::Id(SchemaId::Guid(guid)) => {
+                let guid = root.guid.insert(uuid::Uuid::from_bytes(*guid).to_string());
+                let path = format!("/schemas/guids/{guid}/ids");
+                let ids = self.expect::<Vec<Numbered>>(&path);
+                match root.id {
+                    Some(id) => id,
+                    None => {
+                        ids.await?.first().context("the followed registry gives a guid no id")?.id
+                    }
+                }
+            }
+            SchemaName::Latest(_) => {
+                root.id.context("the followed registry gives a version no id")?
+            }
+        };
+        let mut subjects =
+            match self.upstream.get::<Vec<Use>>(&format!("/schemas/ids/{id}/versions")).await? {
+                Said::Found(uses) => BTreeSet::from_iter(uses.into_iter().map(|it| it.subject)),
+                Said::Absent | Said::NoPath => BTreeSet::new(),
+            };
+        if let SchemaName::Latest(subject) = name {
+            subjects.insert(subject.clone());
+        }
+        let schemas = self.with_references(id, root).await?;
+        let decide =
+            move |contents: &Contents, _| Ok(((), changes(contents, &schemas, id, &subjects)));
+        store.change(&Caller(None), decide).await?;
+        Ok(Some(id))
+    }
+
+    async fn fetch_surely(
+        &self,
+        contents: &Contents,
+        name: &SchemaName,
+    ) -> anyhow::Result<Option<Fetched>> {
+        let highest = contents.schemas.keys().next_back().copied().unwrap_or(u32::MAX);
+        let (path, doubtful) = match *name {
+            SchemaName::Id(SchemaId::Id(id)) if i32::try_from(id).is_err() => return Ok(None),
+            SchemaName::Id(it @ SchemaId::Id(id)) => (
+                format!("/schemas/ids/{id}"),
+                (id <= highest.saturating_add(PLAUSIBLE_LEAD)).then_some(it),
+            ),
+            SchemaName::Id(guid) => (format!("/schemas/guids/{guid}"), Some(guid)),
+            SchemaName::Latest(ref subject) => (version_path(subject, -1), None),
+        };
+        loop {
+            let asked = Instant::now();
+            match self.upstream.get(&path).await? {
+                Said::Found(fetched) => return Ok(Some(fetched)),
+                Said::Absent => {}
+                // A registry that is older than guids has given out none.
+                Said::NoPath if matches!(name, SchemaName::Id(SchemaId::Guid(_))) => {
+                    return self.upstream.check().await.map(|()| None);
+                }
+                Said::NoPath => bail!("the followed registry does not know the path {path}"),
+            }
+            match doubtful.map(|id| self.first_absence(id) + SETTLING_TIME) {
+                Some(settled) if asked < settled => sleep_until(settled).await,
+                _ => return Ok(None),
+            }
+        }
+    }
+
+    fn first_absence(&self, id: SchemaId) -> Instant {
+        let mut absences = self.absences.lock();
+        if absences.len() >= MAX_REMEMBERED_ABSENCES {
+            absences.clear();
+        }
+        *absences.entry(id).or_insert_with(Instant::now)
+    }
+
+    async fn expect<T: serde::de::DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        match self.upstream.get(path).await? {
+            Said::Found(answer) => Ok(answer),
+            Said::Absent | Said::NoPath => bail!("the followed registry has nothing at {path}"),
+        }
+    }
+
+    /// The schema and all that it refers to, by their ids. A reference that leads nowhere, or past the limit, is left
+    /// out. The schema then does not compile, and its records are rejected with that cause.
+    async fn with_references(
+        &self,
+        id: u32,
+        root: Fetched,
+    ) -> anyhow::Result<BTreeMap<u32, Schema>> {
+        let (mut pending, mut schemas, mut ids) =
+            (vec![(id, root)], BTreeMap::new(), BTreeMap::new());
+        while let Some((id, fetched)) = pending.pop() {
+            let mut references = Vec::new();
+            for FetchedReference { name, subject, version } in
+                fetched.references.clone().into_iter().flatten()
+            {
+                let path = version_path(&subject, version);
+                if !ids.contains_key(&path) && ids.len() < MAX_REFERENCES {
+                    let said = self.upstream.get::<Fetched>(&path).await?;
+                    ensure!(
+                        !matches!(said, Said::NoPath),
+                        "the followed registry does not know the path {path}"
+                    );
+                    let found = if let Said::Found(it) = said { it.id.zip(Some(it)) } else { None };
+                    ids.insert(path.clone(), found.as_ref().map(|it| it.0));
+                    pending.extend(found);
+                }
+                if let Some(&Some(id)) = ids.get(&path) {
+                    references.push(Reference {
+                        name,
+                        subject,
+                        version: version.unsigned_abs(),
+                        id,
+                    });
+                }
+            }
+            schemas.entry(id).or_insert(fetched.into_schema(id, references)?);
+        }
+        Ok(schemas)
+    }
+}
+
+impl Fetched {
+    fn into_schema(self, id: u32, references: Vec<Reference>) -> anyhow::Result<Schema> {
+        let format = match self.schema_type.as_deref() {
+            None | Some("AVRO") => Format::Avro,
+            Some("PROTOBUF") => Format::Protobuf,
+            Some("JSON") => Format::Json,
+            Some(other) => bail!("the followed registry's schema {id} is of the type {other}"),
+        };
+        // It need not parse, so it has no canonical form, and equals no other.
+        let digest: Digest = u128::from(id).to_be_bytes();
+        let guid = self.guid.and_then(|it| uuid::Uuid::try_parse(&it).ok());
+        let guid = guid.map_or(digest, uuid::Uuid::into_bytes);
+        Ok(Schema { format, text: self.schema, references, digest, guid })
+    }
+}
+
+fn version_path(subject: &str, version: i32) -> String {
+    let subject = utf8_percent_encode(subject, NON_ALPHANUMERIC);
+    match version {
+        ..=0 => format!("/subjects/{subject}/versions/latest"),
+        _ => format!("/subjects/{subject}/versions/{version}?deleted=true"),
+    }
+}
+
+/// What the contents lack of these schemas, and of the subjects of `root`.
+fn changes(
+    contents: &Contents,
+    schemas: &BTreeMap<u32, Schema>,
+    root: u32,
+    subjects: &BTreeSet<String>,
+) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (&id, schema) in schemas {
+        if !contents.schemas.contains_key(&id) {
+            changes.push(Change::AddSchema {
+                id,
+                schema: Arc::new(schema.clone()),
+                is_imported: true,
+            });
+        } else if contents.id_of(&schema.guid).is_none() {
+            changes.push(Change::AddGuid { id, guid: schema.guid });
+        }
+    }
+    let new = subjects.iter().filter(|&it| contents.subjects_of(root).all(|known| known != it));
+    changes.extend(new.map(|it| Change::AddUse { id: root, subject: it.clone() }));
+    changes
+}
