@@ -61,6 +61,13 @@ A JSON object behind an unknown id asks nothing, as in earlier releases. It is v
 
 The type of bare Protobuf is a stream's setting, but a job copies it into its parameters. A task that read the setting itself would decide differently after a takeover, and would need the catalog for any malformed record.
 
+## Outputs
+
+An output is written as JSON first, and then encoded by its schema. That is slower than encoding events directly, but one encoder serves serde's types and SQL's rows, whose upserts are kept as JSON anyway.
+Billing's outputs are 2% of its events. The libraries' own conversions from JSON were not used: Avro's has no decimals or times from text, and Protobuf's needs RFC 3339 and takes no decimal for a string.
+
+The command that starts a job registers the schemas, and the ids become parameters. If tasks registered them, an incompatible schema would fail a running job instead of a command.
+
 ## Following another registry
 
 The first plan had the controller copy all of the other registry's schemas in the background. That cannot show that an id does not exist, so a question on demand was needed anyway, and then it is all that is needed.

@@ -82,7 +82,6 @@ class Readers(unittest.TestCase):
         self.assertFalse(any(it["value"] and str(it["value"]).startswith('{"click') for it in objects(cluster.run("stream", "read", "clicks", "--raw", "--json"))))
         page = Api(cluster.address)("GET", "/api/records?stream=clicks&partition=0")
         self.assertIn("click_id", json.loads(page["records"][0]["value"]))
-        self.assertIn("writes only JSON", cluster.attempt("sql", "-e", f"{table} CREATE TABLE t (a STRING, b BIGINT); INSERT INTO impressions SELECT * FROM t").stderr)
 
     def test_sql_reads_logical_types_and_the_keys_of_deletions(self) -> None:
         cluster = self.start()
@@ -190,6 +189,9 @@ class Following(unittest.TestCase):
         other.supervisor.start()
         wait_for("all rows", lambda: ids() == "abcde")
         self.assertEqual([it["error"] for it in objects(cluster.run("stream", "read", "ids-rejects"))], ["the schema 9 is not in the registry"])
+        cluster.run("sql", "-e", "CREATE TABLE ids (id STRING); CREATE TABLE copies (id STRING) WITH ('format' = 'avro-confluent'); INSERT INTO copies SELECT * FROM ids")
+        self.assertEqual(api("GET", "/subjects/copies-value/versions"), [1])
+        wait_for("the copies", lambda: cluster.run("stream", "read", "copies").count('"id"') == 5)
         cluster.run("settings", "--schema-registry", "none")
         wait_for("its own API", lambda: Api(cluster.address)("GET", "/subjects") == [])
 

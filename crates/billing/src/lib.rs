@@ -16,6 +16,7 @@ mod ledger;
 mod moving;
 mod old_floors;
 mod outcomes;
+mod outputs;
 mod room;
 mod spend;
 mod version;
@@ -23,7 +24,8 @@ mod waiting_clicks;
 
 use std::time::Duration;
 
-use tagline_stream::{Definition, Job, Partitioner, Priority, Sink, Source, Stream};
+use tagline_stream::schema::OutputFormat;
+use tagline_stream::{Definition, Job, Partitioner, Priority, Source, Stream};
 
 use events::{Bid, Budget, BulkEvent, Click, Impression};
 use join::{Join, Limits};
@@ -104,6 +106,9 @@ fn define<V: Version, T: 'static>(
         when_full = Some(job.param("when-full", WhenFull::Refuse));
         job.adjustable("when-full");
     }
+    let format =
+        V::REMEMBERS.then(|| job.param_if_given("output-format", OutputFormat::Json)).flatten();
+    let format = format.inspect(|_| job.adjustable("output-format")).unwrap_or_default();
     job.name_stages(["join", "ledger"]);
     DROPPED_STATES.into_iter().for_each(|name| job.drop_state(name));
 
@@ -124,7 +129,7 @@ fn define<V: Version, T: 'static>(
     let clicks = job.read(clicks.lateness(lateness).steady_until_believed());
     let budgets = source::<V, _, _>(job, "budgets", Budget::source, Budget::FIELDS, Budget::decode);
     let budgets = job.read(budgets);
-    job.rejects().write(Sink::json("rejects"));
+    job.rejects().write(outputs::REJECTS.sink(format));
 
     // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.
     let limits = Limits { attribution, initial_attribution, grace, skew, when_full };
@@ -135,7 +140,8 @@ fn define<V: Version, T: 'static>(
         .connect(clicks.key_by(|click| click.impression_id.clone()).partitioned_by(partitioner))
         .process_movable(|state| Join::<V>::new(state, limits))
         .split();
-    unbilled.write(Sink::json("unbilled").keyed_by(|it: &Unbilled| it.impression_id.clone()));
+    unbilled
+        .write(outputs::UNBILLED.sink(format).keyed_by(|it: &Unbilled| it.impression_id.clone()));
 
     // Rules 3 and 4: the ledger, and cutoffs. It waits for no shard but the one that has news.
     let (billable, charged) = billable.branch(Activity::of_charge);
@@ -147,8 +153,8 @@ fn define<V: Version, T: 'static>(
         .ahead()
         .scan("accounts", Account::post)
         .split();
-    charges.write(Sink::json("charges").keyed_by(|it: &Charge| it.advertiser.clone()));
-    cutoffs.write(Sink::json("cutoffs").keyed_by(|it: &Cutoff| it.advertiser.clone()));
+    charges.write(outputs::CHARGES.sink(format).keyed_by(|it: &Charge| it.advertiser.clone()));
+    cutoffs.write(outputs::CUTOFFS.sink(format).keyed_by(|it: &Cutoff| it.advertiser.clone()));
 
     // Rule 5: windows.
     bids.map(Activity::of_bid)
@@ -159,6 +165,6 @@ fn define<V: Version, T: 'static>(
         .merging_late_events()
         .aggregate("spend", |sum: &mut Counts, activity| sum.add(&activity.counts), Counts::add)
         .map(Spend::of)
-        .write(Sink::json("spend").keyed_by(|it: &Spend| it.advertiser.clone()));
+        .write(outputs::SPEND.sink(format).keyed_by(|it: &Spend| it.advertiser.clone()));
     derived
 }

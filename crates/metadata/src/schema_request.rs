@@ -25,6 +25,8 @@ pub enum SchemaName {
     Id(SchemaId),
     /// The latest version of a subject.
     Latest(String),
+    /// This one, which is registered under the subject unless it is there already.
+    Offered(String, SchemaTexts),
 }
 
 /// See [`Request::Schema`].
@@ -47,6 +49,8 @@ pub enum SchemaAnswer {
     Forbidden,
     /// Why the node cannot tell just now.
     Unknown(String),
+    /// Why an offered schema cannot be registered.
+    Refused(String),
 }
 
 /// A question on its way to the registry. Dropping it tells the asker to try elsewhere.
@@ -73,6 +77,9 @@ pub enum SchemaLookupError {
     /// See [`SchemaAnswer::Forbidden`].
     #[error("this user has no right over any subject of a schema that is needed")]
     Forbidden,
+    /// See [`SchemaAnswer::Refused`].
+    #[error("{0}")]
+    Refused(String),
 }
 
 /// Asks a cluster's nodes for schemas.
@@ -119,6 +126,9 @@ impl SchemaClient {
                         Some(Reply::Schema(SchemaAnswer::Absent)) => return Ok(None),
                         Some(Reply::Schema(SchemaAnswer::Forbidden)) => {
                             return Err(SchemaLookupError::Forbidden);
+                        }
+                        Some(Reply::Schema(SchemaAnswer::Refused(why))) => {
+                            return Err(SchemaLookupError::Refused(why));
                         }
                         Some(Reply::Schema(SchemaAnswer::Unknown(why))) => cause = why,
                         _ => {}

@@ -266,3 +266,12 @@ fn set<T: Clone>(settings: &mut OrdMap<String, T>, subject: String, value: Optio
         None => settings.remove(&subject),
     };
 }
+
+/// What the API calls a format.
+pub fn type_name(format: Format) -> &'static str {
+    match format {
+        Format::Avro => "AVRO",
+        Format::Protobuf => "PROTOBUF",
+        Format::Json => "JSON",
+    }
+}

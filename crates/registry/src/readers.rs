@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use tagline_metadata::{Catalog, SchemaAnswer, SchemaName, SchemaRequest};
+use tagline_metadata::{Catalog, Right, SchemaAnswer, SchemaName, SchemaRequest};
 use tagline_schema::{SchemaId, SchemaTexts};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::contents::Contents;
+use crate::error::RegistryError;
 use crate::rights::Caller;
+use crate::rules::{self, Offer, check_name};
 use crate::store::{ControlShard, Store};
 use crate::upstream::Follower;
 
@@ -59,6 +61,9 @@ impl Desk {
         let (contents, follower) = futures::join!(self.store.confirmed(), self.follower());
         let (contents, follower) = (contents?, follower?);
         let id = match name {
+            SchemaName::Offered(subject, texts) => {
+                return self.register(caller, follower, subject, texts).await;
+            }
             SchemaName::Id(id) => number_of(&contents, *id),
             SchemaName::Latest(_) if follower.is_some() => None,
             SchemaName::Latest(subject) => {
@@ -72,6 +77,35 @@ impl Desk {
                 Ok(show(&self.store.copy(), caller, copied.or(id)))
             }
             (answer, _) => Ok(answer),
+        }
+    }
+
+    async fn register(
+        &self,
+        caller: &Caller,
+        follower: Option<Arc<Follower>>,
+        subject: &str,
+        texts: &SchemaTexts,
+    ) -> anyhow::Result<SchemaAnswer> {
+        let registered =
+            match (check_name(subject).and(caller.check(Right::Write, subject)), follower) {
+                (Err(refusal), _) => Err(refusal),
+                (Ok(()), Some(follower)) => follower.register(&self.store, subject, texts).await?,
+                (Ok(()), None) => {
+                    let (format, text, references) = (texts.format, texts.text.clone(), Vec::new());
+                    let offer =
+                        Offer { format, text, references, id: None, version: None, guid: None };
+                    let (author, subject) = (caller.clone(), subject.to_owned());
+                    let register = move |it: &Contents, clock| {
+                        rules::register(it, clock, &author, &subject, &offer)
+                    };
+                    self.store.change(caller, register).await.map(|(_, id)| id)
+                }
+            };
+        match registered {
+            Ok(id) => Ok(SchemaAnswer::Found(id, texts.clone())),
+            Err(outage @ RegistryError::Unavailable(_)) => Err(outage.into()),
+            Err(refusal) => Ok(SchemaAnswer::Refused(refusal.to_string())),
         }
     }
 

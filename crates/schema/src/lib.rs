@@ -4,6 +4,7 @@
 //! Libraries parse it, and a [`Decoder`] compiles it into tables by which records are read in place.
 //! A record reads as the JSON that the same event would have had, so fields match by name, whichever
 //! version of a schema wrote it. A [`Projection`] reads only some fields, and skips the others.
+//! An [`Encoder`] goes the other way, for outputs.
 //!
 //! ```
 //! use tagline_schema::{Column, Decoder, Field, Format, Framed, Scratch, Source};
@@ -26,7 +27,9 @@
 
 mod avro;
 mod decoder;
+mod encoder;
 mod error;
+mod flat;
 mod framing;
 mod json;
 mod known_imports;
@@ -40,7 +43,9 @@ mod render;
 mod tests;
 
 pub use decoder::Decoder;
+pub use encoder::{EncodeError, Encoder};
 pub use error::{DecodeError, MAX_DEPTH, MAX_JSON_BYTES};
+pub use flat::{FlatField, OutputFormat, Scalar};
 pub use framing::{Framed, MessagePath, SchemaId};
 pub use layout::Scratch;
 pub use parse::{Format, MAX_SCHEMA_BYTES, Parsed, SchemaError, Source};

@@ -43,6 +43,16 @@ impl SchemaTexts {
         let references = &Vec::from_iter(self.references.iter().map(|it| (&*it.0, &*it.1)));
         Decoder::compile(&Source { format: self.format, text: &self.text, references })
     }
+
+    /// See [`Encoder::compile`](crate::Encoder::compile).
+    pub fn encoder(&self, message: &str, id: u32) -> Result<crate::Encoder, crate::SchemaError> {
+        let references = &Vec::from_iter(self.references.iter().map(|it| (&*it.0, &*it.1)));
+        crate::Encoder::compile(
+            &Source { format: self.format, text: &self.text, references },
+            message,
+            id,
+        )
+    }
 }
 
 /// The type of a stream's Protobuf values that have no frame. It is written `ID:MESSAGE`.

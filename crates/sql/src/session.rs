@@ -267,6 +267,10 @@ impl Session {
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
         spec.params.insert(PLAN_PARAM.into(), plan.to_stored(self.version));
+        if plan.sink.format != Default::default() {
+            spec.params
+                .insert(crate::run::binary::FORMAT_PARAM.into(), plan.sink.format.to_string());
+        }
         Ok(Action::Insert(Box::new(Insert {
             spec,
             stream,

@@ -57,6 +57,7 @@ impl Job {
         job.known.append(&mut job.graph.borrow_mut().initial_gaps.used);
         job.apply_horizon();
         job.apply_replay();
+        job.apply_output_schemas();
         job.connect_rejects();
         align_sinks(&job.graph);
         let interval = job.duration("marker-interval", Duration::ZERO);

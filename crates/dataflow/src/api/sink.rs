@@ -2,11 +2,14 @@
 
 use std::cell::RefCell;
 use std::fmt::Display;
+use std::rc::Rc;
 
 use serde::Serialize;
 use tagline_log::format;
+use tagline_schema::SchemaTexts;
 use tagline_state::encoding::spell;
 
+use super::output_schemas::OutputSchema;
 use super::stream::Stream;
 use crate::graph::{Detour, Graph, InputGroup, Output};
 use crate::watermark::Watermark;
@@ -23,6 +26,7 @@ const IS_WRAPPED: u32 = 1 << 31;
 pub struct Sink<T> {
     stream: String,
     value: Encoder<T>,
+    schema: Option<Rc<OutputSchema>>,
     key: Option<Encoder<T>>,
     headers: Option<Getter<T, Headers>>,
     is_deletion: Option<Getter<T, bool>>,
@@ -34,6 +38,7 @@ impl<T: 'static> Sink<T> {
         Self {
             stream: stream.into(),
             value: Box::new(encode),
+            schema: None,
             key: None,
             headers: None,
             is_deletion: None,
@@ -48,6 +53,28 @@ impl<T: 'static> Sink<T> {
         Self::new(stream, |event, out| {
             serde_json::to_writer(out, event).expect("the event can be written as JSON");
         })
+    }
+
+    /// Writes its values, which must be JSON, as Avro or Protobuf in Confluent's frame. Fields match by name.
+    /// `message` names the type in a Protobuf schema, and Avro ignores it.
+    ///
+    /// The schema is registered under `STREAM-value` when the job is started or upgraded, and can refer to no other.
+    /// An event that does not fit it fails the task.
+    pub fn with_schema(self, schema: SchemaTexts, message: &str) -> Self {
+        let (schema, stream, mut to_json) =
+            (OutputSchema::new(schema, message), self.stream.clone(), self.value);
+        // A job is defined for each of its partitions, most of which write few of its outputs.
+        let (shared, mut encoder, mut json) = (Rc::clone(&schema), None, Vec::new());
+        let encode = move |event: &T, out: &mut Vec<u8>| {
+            json.clear();
+            to_json(event, &mut json);
+            let compile =
+                || shared.compile().unwrap_or_else(|it| panic!("the schema of {stream}: {it}"));
+            let written = encoder.get_or_insert_with(compile).encode(&json, out);
+            written
+                .unwrap_or_else(|it| panic!("a record does not fit the schema of {stream}: {it}"));
+        };
+        Self { value: Box::new(encode), schema: Some(schema), ..self }
     }
 
     /// Gives each record the text of this as its key, instead of none.
@@ -96,6 +123,7 @@ impl<T: 'static> Stream<T> {
         let output = Output {
             stage: self.stage,
             stream: sink.stream,
+            schema: sink.schema,
             shuffle: self.shuffle,
             clock: self.clock.clone(),
         };

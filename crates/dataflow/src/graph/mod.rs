@@ -203,6 +203,8 @@ pub struct Output {
     pub stage: usize,
     /// The stream's name.
     pub stream: String,
+    /// The schema of its values, if they are Avro or Protobuf.
+    pub schema: Option<Rc<crate::api::OutputSchema>>,
     /// One of the shuffles that brought its events to the stage.
     pub shuffle: Option<usize>,
     /// The watermark of its events.

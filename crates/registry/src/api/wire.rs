@@ -14,7 +14,7 @@ use tagline_schema::{Format, MAX_SCHEMA_BYTES, Parsed};
 use uuid::Uuid;
 
 use crate::canonical::proto_text;
-use crate::contents::{Contents, Digest};
+use crate::contents::{Contents, Digest, type_name};
 use crate::error::{RegistryError, Result};
 use crate::ids::MAX_ID;
 use crate::rights::Caller;
@@ -246,11 +246,7 @@ pub fn schema_text(contents: &Contents, id: u32, format: &str) -> Result<String>
 
 pub fn schema_json(contents: &Contents, id: u32, format: &str) -> Result<Value> {
     let schema = &contents.schemas[&id];
-    let kind = match schema.format {
-        Format::Avro => "AVRO",
-        Format::Protobuf => "PROTOBUF",
-        Format::Json => "JSON",
-    };
+    let kind = type_name(schema.format);
     let guid = Uuid::from_bytes(schema.guid).to_string();
     let mut json = json!({"id": id, "guid": guid, "schemaType": kind, "schema": schema_text(contents, id, format)?});
     if !schema.references.is_empty() {

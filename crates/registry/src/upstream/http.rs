@@ -7,13 +7,14 @@ use anyhow::{Context, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use http_body_util::{BodyExt, Empty, Limited};
-use hyper::{Request, StatusCode, Uri, header};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Method, Request, StatusCode, Uri, header};
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 use tagline_metadata::FollowedRegistry;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -59,7 +60,7 @@ impl Upstream {
 
     /// Succeeds if it answers as a registry does, and takes the login.
     pub async fn check(&self) -> anyhow::Result<()> {
-        match self.get::<serde_json::Value>(&format!("/schemas/ids/{}", i32::MAX)).await? {
+        match self.get::<Value>(&format!("/schemas/ids/{}", i32::MAX)).await? {
             Said::NoPath => bail!("{} is not a schema registry", self.settings.urls.join(",")),
             Said::Found(_) | Said::Absent => Ok(()),
         }
@@ -69,7 +70,7 @@ impl Upstream {
     pub(super) async fn get<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<Said<T>> {
         ensure!(!self.settings.urls.is_empty(), "the followed registry has no URL");
         let ask = async |url: &String| {
-            let answer = timeout(PATIENCE, self.fetch(format!("{url}{path}"))).await;
+            let answer = timeout(PATIENCE, self.fetch(format!("{url}{path}"), None)).await;
             let said = answer.context("no answer").flatten().and_then(|it| understand(it.0, &it.1));
             said.with_context(|| format!("the schema registry at {url}"))
         };
@@ -77,12 +78,49 @@ impl Upstream {
         Ok(futures::future::select_ok(asks).await?.0)
     }
 
-    async fn fetch(&self, url: String) -> anyhow::Result<(StatusCode, Bytes)> {
+    /// Tries its servers in turn. The inner error is a refusal.
+    pub(super) async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &Value,
+    ) -> anyhow::Result<Result<T, String>> {
+        let mut failure = anyhow::anyhow!("the followed registry has no URL");
+        for url in &self.settings.urls {
+            match timeout(PATIENCE, self.fetch(format!("{url}{path}"), Some(body)))
+                .await
+                .context("no answer")
+                .flatten()
+            {
+                Ok((StatusCode::OK, answer)) => return Ok(Ok(serde_json::from_slice(&answer)?)),
+                Ok((status, answer)) if status.is_client_error() => {
+                    let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
+                    let reason = answer["message"].as_str().unwrap_or_default().escape_debug();
+                    return Ok(Err(format!(
+                        "the schema registry at {url} answers {status}: {reason}"
+                    )));
+                }
+                Ok((status, _)) => {
+                    failure = anyhow::anyhow!("the schema registry at {url} answers {status}")
+                }
+                Err(error) => failure = error.context(format!("the schema registry at {url}")),
+            }
+        }
+        Err(failure)
+    }
+
+    async fn fetch(
+        &self,
+        url: String,
+        body: Option<&Value>,
+    ) -> anyhow::Result<(StatusCode, Bytes)> {
         let uri: Uri = url.parse()?;
         let (authority, is_secure) =
             (uri.authority().context("no host")?, uri.scheme_str() == Some("https"));
         let host = authority.host().trim_matches(['[', ']']);
-        let mut request = Request::get(uri.path_and_query().map_or("/", |it| it.as_str()))
+        let mut request = Request::builder()
+            .method(if body.is_some() { Method::POST } else { Method::GET })
+            .uri(uri.path_and_query().map_or("/", |it| it.as_str()))
+            .header(header::CONTENT_TYPE, "application/json")
             .header(header::HOST, authority.as_str())
             .header(header::ACCEPT, "application/vnd.schemaregistry.v1+json, application/json");
         if let login @ [_, ..] = self.settings.login.password() {
@@ -90,8 +128,10 @@ impl Upstream {
                 request.header(header::AUTHORIZATION, format!("Basic {}", STANDARD.encode(login)));
         }
         let port = authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
-        let (socket, request) =
-            (TcpStream::connect((host, port)).await?, request.body(Empty::new())?);
+        let (socket, request) = (
+            TcpStream::connect((host, port)).await?,
+            request.body(Full::from(body.map(Value::to_string).unwrap_or_default()))?,
+        );
         if !is_secure {
             return exchange(socket, request).await;
         }
@@ -103,7 +143,7 @@ impl Upstream {
 
 async fn exchange(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    request: Request<Empty<Bytes>>,
+    request: Request<Full<Bytes>>,
 ) -> anyhow::Result<(StatusCode, Bytes)> {
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(socket)).await?;
@@ -115,7 +155,7 @@ async fn exchange(
 }
 
 fn understand<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> anyhow::Result<Said<T>> {
-    let code = || serde_json::from_slice::<serde_json::Value>(body).ok()?["error_code"].as_u64();
+    let code = || serde_json::from_slice::<Value>(body).ok()?["error_code"].as_u64();
     match status {
         StatusCode::OK => {
             Ok(Said::Found(serde_json::from_slice(body).context("its answer is not as expected")?))

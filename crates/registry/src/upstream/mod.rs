@@ -12,13 +12,14 @@ use anyhow::{Context, bail, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use tagline_metadata::{FollowedRegistry, SchemaName};
-use tagline_schema::{Format, SchemaId};
+use tagline_schema::{Format, SchemaId, SchemaTexts};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use self::http::Said;
 pub use self::http::Upstream;
-use crate::contents::{Change, Contents, Digest, MAX_REFERENCES, Reference, Schema};
+use crate::contents::{Change, Contents, Digest, MAX_REFERENCES, Reference, Schema, type_name};
+use crate::error::RegistryError;
 use crate::rights::Caller;
 use crate::store::{ControlShard, Store};
 
@@ -96,7 +97,7 @@ impl Follower {
                     }
                 }
             }
-            SchemaName::Latest(_) => {
+            SchemaName::Latest(_) | SchemaName::Offered(..) => {
                 root.id.context("the followed registry gives a version no id")?
             }
         };
@@ -115,6 +116,25 @@ impl Follower {
         Ok(Some(id))
     }
 
+    /// Registers the schema of a job's output there, since that is where its consumers look.
+    pub async fn register(
+        &self,
+        store: &Store<ControlShard>,
+        subject: &str,
+        texts: &SchemaTexts,
+    ) -> anyhow::Result<Result<u32, RegistryError>> {
+        let path = format!("/subjects/{}/versions", utf8_percent_encode(subject, NON_ALPHANUMERIC));
+        let body = serde_json::json!({"schema": texts.text, "schemaType": type_name(texts.format)});
+        let id = match self.upstream.post::<Numbered>(&path, &body).await? {
+            Ok(registered) => registered.id,
+            Err(refusal) => return Ok(Err(RegistryError::NotPermitted(refusal))),
+        };
+        let copied = self.copy(store, &SchemaName::Id(SchemaId::Id(id))).await?;
+        copied
+            .map(Ok)
+            .context("the followed registry denies the schema that it has just registered")
+    }
+
     async fn fetch_surely(
         &self,
         contents: &Contents,
@@ -128,7 +148,9 @@ impl Follower {
                 (id <= highest.saturating_add(PLAUSIBLE_LEAD)).then_some(it),
             ),
             SchemaName::Id(guid) => (format!("/schemas/guids/{guid}"), Some(guid)),
-            SchemaName::Latest(ref subject) => (version_path(subject, -1), None),
+            SchemaName::Latest(ref subject) | SchemaName::Offered(ref subject, _) => {
+                (version_path(subject, -1), None)
+            }
         };
         loop {
             let asked = Instant::now();

@@ -1,11 +1,13 @@
 //! Avro's types as a table, in which each refers to others by index.
 
 mod read;
+mod write;
 
 use std::collections::HashMap;
 
 use apache_avro::Schema;
 use apache_avro::schema::{FixedSchema, InnerDecimalSchema, Name, UuidSchema};
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::SchemaError;
 use crate::layout::{TimeKind, TypeId, Unit};
@@ -14,7 +16,11 @@ use crate::layout::{TimeKind, TypeId, Unit};
 pub(crate) struct Avro {
     types: Vec<Type>,
     root: TypeId,
+    defaults: Defaults,
 }
+
+/// By a record's type and a field's index. Only writing needs them.
+type Defaults = HashMap<(TypeId, usize), Box<RawValue>>;
 
 #[derive(Debug)]
 enum Type {
@@ -50,6 +56,7 @@ struct Compiler<'s> {
     /// A named type has its place from its first mention, which may precede its definition.
     types: Vec<Option<Type>>,
     names: HashMap<&'s Name, TypeId>,
+    defaults: Defaults,
 }
 
 impl Avro {
@@ -57,11 +64,11 @@ impl Avro {
         let mut compiler = Compiler::default();
         references.iter().for_each(|it| _ = compiler.add(it));
         let root = compiler.add(schema);
-        let Compiler { types, names } = compiler;
+        let Compiler { types, names, defaults } = compiler;
         let undefined = names.iter().filter(|it| types[*it.1 as usize].is_none());
         match undefined.map(|it| it.0.to_string()).min() {
             Some(name) => Err(SchemaError(format!("the type {name} is not defined"))),
-            None => Ok(Self { types: types.into_iter().flatten().collect(), root }),
+            None => Ok(Self { types: types.into_iter().flatten().collect(), root, defaults }),
         }
     }
 }
@@ -117,6 +124,11 @@ impl<'s> Compiler<'s> {
             name.map(|it| self.place_of(it)).filter(|&it| self.types[it as usize].is_none());
         let place = place.unwrap_or_else(|| self.new_place());
         self.types[place as usize] = Some(ty);
+        if let Schema::Record(record) = schema {
+            let defaults = record.fields.iter().map(|it| to_raw_value(it.default.as_ref()?).ok());
+            self.defaults
+                .extend(defaults.enumerate().filter_map(|(at, it)| Some(((place, at), it?))));
+        }
         place
     }
 

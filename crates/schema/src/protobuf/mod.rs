@@ -1,6 +1,9 @@
 //! A Protobuf file's messages as a table, in which each refers to others by index.
 
 mod read;
+mod write;
+
+pub(crate) use write::write;
 mod well_known;
 mod wire;
 

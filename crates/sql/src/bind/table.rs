@@ -10,12 +10,13 @@ use crate::error::{Result, refuse};
 use crate::expr::Expr;
 use crate::parse::{Element, Setting};
 use crate::plan::{Node, Operator, Origin, Table};
+use crate::run::binary;
 use crate::value::Type;
 use crate::value::json::Field;
 
 const KEY_FORMAT: &str = "key.format";
 const IDLE_TIMEOUT: &str = "scan.watermark.idle-timeout";
-/// Each record shows its own format, so these are all read alike.
+/// Each record shows its own format, so these matter only to a query that writes the table.
 const FORMATS: &[&str] = &["json", "avro-confluent", "protobuf"];
 /// Flink's options that say what is so anyway, each with the values that do.
 const IMPLIED_OPTIONS: [(&str, &[&str]); 4] = [
@@ -96,8 +97,10 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
         } else if name == "connector" && value == "upsert-kafka" && table.primary_key.is_empty() {
             return refuse(*span, "a table of 'upsert-kafka' needs a PRIMARY KEY");
         }
-        table.is_declared_binary |=
-            name.ends_with("format") && FORMATS[1..].contains(&value.as_str());
+        if matches!(name.as_str(), "format" | "value.format") {
+            table.format = value.trim_end_matches("-confluent").parse().unwrap_or_default();
+        }
+        table.has_binary_keys |= name == KEY_FORMAT && FORMATS[1..].contains(&value.as_str());
         match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
             Some((_, values)) if values.contains(&value.as_str()) => {}
             Some((_, values)) => {
@@ -175,11 +178,10 @@ pub(crate) fn fit(
     name: &Ident,
     names: &[Ident],
 ) -> Result<(Node, Table)> {
-    if table.is_declared_binary {
-        return refuse(
-            name.span,
-            format!("{name} is declared as Avro or Protobuf, and SQL writes only JSON"),
-        );
+    if table.has_binary_keys {
+        return refuse(name.span, "keys are written only as 'json' or 'raw'");
+    } else if let Some(Err(error)) = binary::schema(&table, table.format).map(|it| it.compile()) {
+        return refuse(name.span, format!("{name} cannot be written as {}: {error}", table.format));
     }
     let is_field = |(_, origin): &(Field, Origin)| *origin == Origin::Field;
     table.primary_key = table

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tagline_batch::KeyFormat;
 use tagline_log::format::VariantSince;
+use tagline_stream::schema::OutputFormat;
 
 use crate::expr::Expr;
 use crate::value::json::Field;
@@ -25,9 +26,11 @@ pub(crate) struct Table {
     /// Whether Connect's schema is ignored, because the plan is of the first version and has made keys without it.
     #[serde(skip)]
     pub ignores_schema: bool,
-    /// Whether its options name Avro or Protobuf. That matters only to a query that would write it.
+    /// What its options say. Only a query that writes it goes by these, and its job has the format as a parameter.
     #[serde(skip)]
-    pub is_declared_binary: bool,
+    pub format: OutputFormat,
+    #[serde(skip)]
+    pub has_binary_keys: bool,
 }
 
 impl Table {

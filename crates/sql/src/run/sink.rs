@@ -4,9 +4,11 @@ use std::cell::RefCell;
 
 use smol_str::SmolStr;
 use tagline_batch::{RAW_KEY_HEADER, needs_raw_key_header};
+use tagline_stream::schema::OutputFormat;
 use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
 
 use super::arrival::Arrival;
+use super::binary::in_format;
 use super::calculation::Calculation;
 use super::conversion::Era;
 use super::flow::{Change, Changes, Flow};
@@ -25,7 +27,7 @@ const MAX_JSON_BYTES: usize = 2_000_000;
 /// A key, and its JSON unless it is deleted.
 pub(super) type Upsert = (SmolStr, Option<String>);
 
-pub(super) fn write(result: Input, plan: &Plan) {
+pub(super) fn write(result: Input, plan: &Plan, format: OutputFormat) {
     let (table, stream) = (&plan.sink, &plan.sink.stream);
     let field = |at: usize| (at, table.columns[at].0.clone());
     let mut encoder = Encoder {
@@ -36,7 +38,8 @@ pub(super) fn write(result: Input, plan: &Plan) {
     };
     if table.primary_key.is_empty() {
         let records = result.convert(move |row| encoder.value(row)).into_rows();
-        return records.write(Sink::new(stream, |json: &String, out| out.extend(json.as_bytes())));
+        let sink = Sink::new(stream, |json: &String, out| out.extend(json.as_bytes()));
+        return records.write(in_format(sink, table, format));
     }
     let upserts = match plan.upsert_key() {
         Some(key) => {
@@ -76,7 +79,8 @@ pub(super) fn write(result: Input, plan: &Plan) {
     let sink = Sink::new(stream, |(_, json): &Upsert, out| {
         out.extend(json.as_deref().unwrap_or_default().as_bytes())
     });
-    let sink = sink.keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()));
+    let sink =
+        in_format(sink, table, format).keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()));
     let (is_raw, (name, value)) = (table.has_raw_keys(), RAW_KEY_HEADER);
     let sink = sink.with_headers(move |(key, _)| {
         let is_needed = is_raw && needs_raw_key_header(key);

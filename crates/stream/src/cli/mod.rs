@@ -7,6 +7,7 @@ mod config;
 mod disk_check;
 mod inputs;
 mod lookup;
+mod output_schemas;
 mod outputs;
 mod replay;
 mod rescale;

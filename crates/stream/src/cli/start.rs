@@ -194,7 +194,9 @@ impl StartArgs {
         definitions: &[Definition],
         catalog: Catalog,
     ) -> anyhow::Result<(Plan, String)> {
-        let (definition, spec, graph) = self.resolve(name, admin, definitions, &catalog).await?;
+        let (definition, mut spec, graph) =
+            self.resolve(name, admin, definitions, &catalog).await?;
+        super::output_schemas::register(admin, &graph, &mut spec.params).await?;
         // Growing and moving the outputs cannot be undone, so the start is judged before that.
         if !definition.fitting(&spec, &catalog).context("the job cannot start")?.is_empty() {
             let mut copy = catalog.clone();

@@ -94,6 +94,11 @@ impl UpgradeArgs {
             if self.check {
                 return Ok(format!("{code} fits the state of {name}") + &describe(&rollout, name));
             }
+            let mut rollout = rollout;
+            if graph.outputs.iter().any(|it| it.schema.is_some()) {
+                super::output_schemas::register(admin, &graph, &mut params).await?;
+                rollout = Rollout::upgrade(&job, &definition, &params, definitions)?;
+            }
             params.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
             match submit(admin, &rollout).await {
                 Err(AdminError::Rejected(Rejection::Outdated(_) | Rejection::Rescaling(_))) => {
