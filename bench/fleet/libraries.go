@@ -1,10 +1,12 @@
 // The libraries of a mixed fleet: franz-go in this process, and the others behind a relay. See clients/.
 //
-// A relay gets the brokers, the linger in ms and the number of slots as arguments. On its standard input come orders, in
-// big-endian numbers: a kind (1 byte), a slot (1), a ticket (8), a ts (8), the lengths of a key and a value (2 each), and
-// those two. The kinds 0 to 2 send to that stream, with no key if it is empty, and the others are below.
-// It writes the ticket of each event that is acknowledged, and every few ms the bytes that it has sent, negated.
-// At the end of its input it waits for all acknowledgements, and exits.
+// A relay gets the brokers as an argument, and then each crew's linger in ms and number of slots. Crew i has the
+// descriptor 3+2i for orders and the next for answers. Only Java's relay takes more than one crew.
+//
+// Orders are in big-endian numbers: a kind (1 byte), a slot (1), a ticket (8), a ts (8), the lengths of a key and a value
+// (2 each), and those two. The kinds 0 to 2 send to that stream, with no key if it is empty, and the others are below.
+// The answers are the ticket of each event that is acknowledged, and every few ms the bytes that the crew has sent, negated.
+// At the end of all orders it waits for all acknowledgements, and exits.
 
 package main
 
@@ -34,35 +36,50 @@ type relay struct {
 	ended  chan struct{}
 }
 
-func newRelay(c *crew, line string) *relay {
-	command := exec.Command("sh", "-c", "exec "+line+` "$@"`, "relay", c.options.brokers, fmt.Sprint(c.linger.Milliseconds()), fmt.Sprint(len(c.members)))
-	command.Stderr = os.Stderr
+// startRelay starts one process for all the crews.
+func startRelay(name string, crews []*crew) {
+	o := crews[0].options
 	check := func(err error) {
 		if err != nil {
-			log.Fatalf("the relay %s failed: %v", line, err)
+			log.Fatalf("the relay %s failed: %v", o.relays[name], err)
 		}
 	}
-	input, err := command.StdinPipe()
-	check(err)
-	output, err := command.StdoutPipe()
-	check(err)
+	command := exec.Command("sh", "-c", "exec "+o.relays[name]+` "$@"`, "relay", o.brokers)
+	command.Stderr = os.Stderr
+	ended := make(chan struct{})
+	var readers sync.WaitGroup
+	for _, c := range crews {
+		theirInput, input, err := os.Pipe()
+		check(err)
+		output, theirOutput, err := os.Pipe()
+		check(err)
+		command.Args = append(command.Args, fmt.Sprint(c.linger.Milliseconds()), fmt.Sprint(len(c.members)))
+		command.ExtraFiles = append(command.ExtraFiles, theirInput, theirOutput)
+		c.library = &relay{input, bufio.NewWriterSize(input, 64<<10), ended}
+		readers.Go(func() { readAnswers(c, output) })
+	}
 	check(command.Start())
-	r := &relay{input, bufio.NewWriterSize(input, 64<<10), make(chan struct{})}
+	for _, file := range command.ExtraFiles {
+		file.Close()
+	}
 	go func() {
-		answers, answer := bufio.NewReaderSize(output, 64<<10), make([]byte, 8)
-		for {
-			if _, err := io.ReadFull(answers, answer); err != nil {
-				break
-			} else if ticket := int64(binary.BigEndian.Uint64(answer)); ticket > 0 {
-				c.acknowledge(stream((ticket-1)%int64(streamCount)), (ticket-1)/int64(streamCount))
-			} else {
-				c.wireBytes.Store(-ticket)
-			}
-		}
+		readers.Wait()
 		check(command.Wait())
-		close(r.ended)
+		close(ended)
 	}()
-	return r
+}
+
+func readAnswers(c *crew, output io.Reader) {
+	answers, answer := bufio.NewReaderSize(output, 64<<10), make([]byte, 8)
+	for {
+		if _, err := io.ReadFull(answers, answer); err != nil {
+			return
+		} else if ticket := int64(binary.BigEndian.Uint64(answer)); ticket > 0 {
+			c.acknowledge(stream((ticket-1)%int64(streamCount)), (ticket-1)/int64(streamCount))
+		} else {
+			c.wireBytes.Store(-ticket)
+		}
+	}
 }
 
 // order leaves errors to push, since the writer remembers them.

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// One goroutine, and for another language one process, drives at most this many producers.
+	// One goroutine drives at most this many producers.
 	producersOfACrew = 32
 	// A redeploy opens a producer's next client this long before it gets events.
 	startupTime = 2 * time.Second
@@ -54,7 +54,7 @@ type member struct {
 
 type mixedFleet []*crew
 
-func newMixedFleet(o *options, r *recipe, late *overdue, steps *steps, start func(name string, c *crew) library) (f mixedFleet) {
+func newMixedFleet(o *options, r *recipe, late *overdue, steps *steps, start func(name string, crews []*crew)) (f mixedFleet) {
 	byLibrary := map[string][]member{}
 	for index := o.share; index < o.producers; index += o.shares {
 		// Going by the place among this machine's producers gives every machine the same mix.
@@ -62,28 +62,41 @@ func newMixedFleet(o *options, r *recipe, late *overdue, steps *steps, start fun
 		firstBot := r.firstBot + (index+o.producers-r.firstBot%o.producers)%o.producers
 		byLibrary[name] = append(byLibrary[name], member{index: index, next: [...]int64{index, index, index}, nextBot: firstBot})
 	}
-	for _, kind := range roles(o) {
-		for name, all := range byLibrary {
+	for name, all := range byLibrary {
+		var crews []*crew
+		for _, kind := range roles(o) {
 			for members := range slices.Chunk(slices.Clone(all), producersOfACrew) {
-				c := &crew{role: kind, options: o, recipe: r, late: late, steps: steps, members: members}
-				c.library = start(name, c)
-				for slot := range members {
-					c.library.open(slot)
-					c.library.replace(slot)
-				}
-				c.library.push()
-				f = append(f, c)
+				crews = append(crews, &crew{role: kind, options: o, recipe: r, late: late, steps: steps, members: members})
 			}
 		}
+		start(name, crews)
+		f = append(f, crews...)
+	}
+	for _, c := range f {
+		for slot := range c.members {
+			c.library.open(slot)
+			c.library.replace(slot)
+		}
+		c.library.push()
 	}
 	return f
 }
 
-func startLibrary(name string, c *crew) library {
-	if name == "franz-go" {
-		return newFranzLibrary(c)
+// startLibrary gives each of the crews its library.
+func startLibrary(name string, crews []*crew) {
+	switch name {
+	case "franz-go":
+		for _, c := range crews {
+			c.library = newFranzLibrary(c)
+		}
+	case "java":
+		// Each process would compile the client for itself, which took eight of them a quarter of the machine.
+		startRelay(name, crews)
+	default:
+		for one := range slices.Chunk(crews, 1) {
+			startRelay(name, one)
+		}
 	}
-	return newRelay(c, c.options.relays[name])
 }
 
 func (f mixedFleet) run() {

@@ -43,7 +43,11 @@ func TestEachEventIsSentOnceWhenAndByWhomTheJudgeExpects(t *testing.T) {
 	const step = 7 * time.Millisecond
 	o, now, sent := fleetLoad(), time.Duration(0), map[eventNumber]delivery{}
 	r, end := newRecipe(o), 20*time.Second
-	f := newMixedFleet(o, r, nil, nil, func(name string, _ *crew) library { return &recorder{t: t, name: name, now: &now, sent: sent} })
+	f := newMixedFleet(o, r, nil, nil, func(name string, crews []*crew) {
+		for _, c := range crews {
+			c.library = &recorder{t: t, name: name, now: &now, sent: sent}
+		}
+	})
 	for now < end {
 		now = min(now+step, end)
 		for _, c := range f {

@@ -4,7 +4,6 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -22,18 +21,46 @@ import org.apache.kafka.common.Metric;
 
 public final class Relay {
     static final int OPEN = 3, REPLACE = 4;
-    static final DataOutputStream answers = new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16));
-    static final List<Metric> bytesSent = new CopyOnWriteArrayList<>();
+    static final ExecutorService background = Executors.newCachedThreadPool();
+
+    // One crew's.
+    final DataInputStream orders;
+    final DataOutputStream answers;
+    final List<Metric> bytesSent = new CopyOnWriteArrayList<>();
+
+    Relay(int crew) throws IOException {
+        orders = new DataInputStream(new BufferedInputStream(new FileInputStream("/dev/fd/" + (3 + 2 * crew)), 1 << 16));
+        answers = new DataOutputStream(new BufferedOutputStream(new FileOutputStream("/dev/fd/" + (4 + 2 * crew)), 1 << 16));
+    }
 
     public static void main(String[] arguments) throws Exception {
         Thread.setDefaultUncaughtExceptionHandler((thread, error) -> Sender.fail(error));
-        int lingerMs = Integer.parseInt(arguments[1]), slots = Integer.parseInt(arguments[2]);
+        List<Relay> relays = new CopyOnWriteArrayList<>();
+        List<Thread> threads = new ArrayList<>();
+        for (int crew = 0; crew < arguments.length / 2; crew++) {
+            int lingerMs = Integer.parseInt(arguments[1 + 2 * crew]), slots = Integer.parseInt(arguments[2 + 2 * crew]);
+            var relay = new Relay(crew);
+            relays.add(relay);
+            threads.add(new Thread(() -> {
+                try {
+                    relay.obey(arguments[0], lingerMs, slots);
+                } catch (Exception error) {
+                    Sender.fail(error);
+                }
+            }));
+        }
+        Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(() -> relays.forEach(Relay::report), 0, 2, TimeUnit.MILLISECONDS);
+        threads.forEach(Thread::start);
+        for (var thread : threads) thread.join();
+        background.shutdown();
+        background.awaitTermination(Long.MAX_VALUE, TimeUnit.DAYS);
+        relays.forEach(Relay::report);
+        System.exit(0);
+    }
+
+    void obey(String brokers, int lingerMs, int slots) throws Exception {
         List<Future<KafkaProducer<byte[], byte[]>>> successors = new ArrayList<>(Collections.nCopies(slots, null));
         List<KafkaProducer<byte[], byte[]>> clients = new ArrayList<>(Collections.nCopies(slots, null));
-        ExecutorService background = Executors.newCachedThreadPool();
-        Executors.newSingleThreadScheduledExecutor().scheduleWithFixedDelay(Relay::report, 0, 2, TimeUnit.MILLISECONDS);
-
-        var orders = new DataInputStream(new BufferedInputStream(new FileInputStream(FileDescriptor.in), 1 << 16));
         for (int kind; (kind = orders.read()) >= 0; ) {
             int slot = orders.readUnsignedByte();
             long ticket = orders.readLong(), ts = orders.readLong();
@@ -41,7 +68,7 @@ public final class Relay {
             orders.readFully(key);
             orders.readFully(value);
             if (kind == OPEN) {
-                successors.set(slot, background.submit(() -> open(arguments[0], lingerMs)));
+                successors.set(slot, background.submit(() -> open(brokers, lingerMs)));
             } else if (kind == REPLACE) {
                 var old = clients.set(slot, successors.get(slot).get());
                 if (old != null) background.execute(old::close);
@@ -53,23 +80,19 @@ public final class Relay {
             }
         }
         for (var client : clients) background.execute(client::close);
-        background.shutdown();
-        background.awaitTermination(Long.MAX_VALUE, TimeUnit.DAYS);
-        report();
-        System.exit(0);
     }
 
-    static KafkaProducer<byte[], byte[]> open(String brokers, int lingerMs) {
+    KafkaProducer<byte[], byte[]> open(String brokers, int lingerMs) {
         var client = Sender.connect(brokers, lingerMs, bytesSent);
         for (var topic : Sender.TOPICS) client.partitionsFor(topic);
         return client;
     }
 
-    static void report() {
+    void report() {
         answer(-(long) bytesSent.stream().mapToDouble(metric -> (double) metric.metricValue()).sum(), true);
     }
 
-    static synchronized void answer(long number, boolean flush) {
+    synchronized void answer(long number, boolean flush) {
         try {
             answers.writeLong(number);
             if (flush) answers.flush();

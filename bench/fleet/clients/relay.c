@@ -84,6 +84,7 @@ static void send_event(struct producer *producer, const struct order *order) {
 
 int main(int count, char **arguments) {
     if (count != 4) fail("usage", "relay BROKERS LINGER_MS SLOTS");
+    if (dup2(3, STDIN_FILENO) < 0 || dup2(4, STDOUT_FILENO) < 0) fail("usage", "descriptors 3 and 4 must be open");
     static struct producer *producers[MOST_SLOTS], *successors[MOST_SLOTS];
     static char input[1 << 16];
     setvbuf(stdin, input, _IOFBF, sizeof input);
