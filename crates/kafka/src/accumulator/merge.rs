@@ -9,6 +9,8 @@ use bytes::Bytes;
 use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
 use tagline_log::{EpochStart, ProducerBatch, ProducerSequence, PublishItem, RetryEvidence, Tag};
 
+use super::ColumnBackoff;
+
 /// A batch whose records take more than this gains little from company.
 pub const SMALL_BYTES: usize = 4 << 10;
 /// The most that a merged batch's records take, well below what any consumer fetches at once.
@@ -108,6 +110,7 @@ pub struct Merger {
     /// By codec.
     builders: [Option<BatchBuilder>; Compression::ALL.len()],
     columns: ColumnBuilder,
+    backoff: ColumnBackoff,
     unpacker: Unpacker,
 }
 
@@ -131,6 +134,9 @@ impl Merger {
         batches: impl Iterator<Item = &'a ProducedBatch>,
         codec: Compression,
     ) -> Option<Vec<u8>> {
+        if !self.backoff.admits() {
+            return None;
+        }
         let mut bytes = 0;
         for batch in batches {
             let records = self.unpacker.records(Batch::parse(&batch.data).expect(VALID));
@@ -138,7 +144,9 @@ impl Merger {
             bytes += batch.data.len();
         }
         let mut data = Vec::with_capacity(bytes);
-        (self.columns.finish(codec, None, &mut data) && data.len() < bytes).then_some(data)
+        let fits = self.columns.finish(codec, None, &mut data) && data.len() < bytes;
+        self.backoff.note(fits);
+        fits.then_some(data)
     }
 
     fn records_of<'a>(

@@ -1,24 +1,29 @@
 //! Validating one batch, and taking from it what the log judges it by.
 
 use std::cell::RefCell;
+use std::hash::BuildHasher;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use rustc_hash::FxBuildHasher;
 use tagline_batch::{Batch, BatchError, ColumnBuilder, Unpacker, set_append_time};
 use tagline_log::{ProducerSequence, Tag};
 
 use crate::FIRST_SOURCE;
-use crate::accumulator::ProducedBatch;
+use crate::accumulator::{ColumnBackoff, ProducedBatch};
 use crate::compat::Sender;
 
 /// A batch of so many records, or bytes, needs no company to be worth storing as columns. It becomes
 /// those while it is validated, so that it is decompressed only once.
 const COLUMN_RECORDS: u32 = 32;
 const COLUMN_BYTES: usize = 2 << 10;
+/// Each pair of a stream and a producer has one of so many, by its hash.
+const BACKOFFS: usize = 1 << 12;
 
 thread_local! {
     pub static UNPACKER: RefCell<Unpacker> = RefCell::default();
     static COLUMNS: RefCell<ColumnBuilder> = RefCell::default();
+    static BACKOFF: RefCell<Vec<ColumnBackoff>> = RefCell::new(vec![ColumnBackoff::default(); BACKOFFS]);
 }
 
 /// What the batches that a request has for one stream have in common.
@@ -58,12 +63,16 @@ impl Validator {
         };
         let as_columns = self.as_columns
             && batch.common_timestamp_ms().is_none()
-            && (batch.count() >= COLUMN_RECORDS || data.len() >= COLUMN_BYTES);
+            && (batch.count() >= COLUMN_RECORDS || data.len() >= COLUMN_BYTES)
+            && with_backoff(tag, batch, ColumnBackoff::admits);
         let (validated, columns) = match as_columns {
             true => COLUMNS.with_borrow_mut(|it| (validate(Some(it)), finish_columns(it, batch))),
             false => (validate(None), None),
         };
         let validated = validated?;
+        if as_columns {
+            with_backoff(tag, batch, |it| it.note(columns.is_some()));
+        }
         let max_timestamp_ms = validated.max_timestamp_ms.max(0) as u64;
         let plausible_ms = Some(fingerprint.latest_ms).filter(|&it| it != max_timestamp_ms);
         // Merged records would lose a broker's kind of timestamp, and "none" is no base for the others'.
@@ -94,6 +103,12 @@ impl Validator {
         });
         Ok(Findings { unpacked_bytes: validated.unpacked_bytes, lacks_key })
     }
+}
+
+/// A producer usually keeps to one shape of events, whatever the stream's other producers send.
+fn with_backoff<T>(tag: Tag, batch: Batch, act: impl FnOnce(&mut ColumnBackoff) -> T) -> T {
+    let hash = FxBuildHasher.hash_one((tag.space(), batch.producer().map(|it| it.id)));
+    BACKOFF.with_borrow_mut(|all| act(&mut all[hash as usize % BACKOFFS]))
 }
 
 /// The batch as columns, if its records fit and that takes less room.
@@ -171,6 +186,26 @@ mod tests {
                 && !is_retry(true, (1, 0), b"b")
                 && !is_retry(true, (0, -1), b"b")
         );
+    }
+
+    #[test]
+    fn a_producer_whose_events_never_fit_columns_costs_another_none_and_gets_them_again() {
+        let is_columnar = |id, has_one_shape: bool| {
+            let (mut builder, mut data) = (BatchBuilder::new(Compression::None), Vec::new());
+            for row in 0..COLUMN_RECORDS {
+                let name = if has_one_shape { 0 } else { row };
+                builder.push(NOW_MS, None, Some(format!(r#"{{"f{name}":{row}}}"#).as_bytes()));
+            }
+            builder.finish(Some(Producer { id, epoch: 0, sequence: 0 }), &mut data);
+            let (validator, mut valid) =
+                (Validator { as_columns: true, ..Validator::default() }, Vec::new());
+            let tag = Tag::local(ShardId(1), 100, 0);
+            validator.validate(tag, data.into(), false, &mut valid).unwrap();
+            Batch::parse(&valid[0].data).unwrap().is_columnar()
+        };
+        assert!((0..20).all(|_| !is_columnar(1, false) && is_columnar(2, true)));
+        let later = Vec::from_iter((0..20).map(|_| is_columnar(1, true)));
+        assert!(!later[0] && later.is_sorted() && later[19], "{later:?}");
     }
 
     #[test]
