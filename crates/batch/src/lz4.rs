@@ -1,7 +1,10 @@
-//! The lz4 frame format, around the library's block codec.
+//! The lz4 frame format, around libraries' block codecs. The reference decoder is twice as fast as
+//! `lz4_flex`'s, whose encoder is quicker for small batches.
 //!
 //! Libraries' frame readers allocate a whole block for each frame, which is many times the size of
 //! a typical batch. They also take linked blocks, which the Java client cannot read.
+
+use std::hint::select_unpredictable;
 
 use lz4_flex::block::{self, CompressTable};
 use twox_hash::XxHash32;
@@ -100,8 +103,12 @@ pub fn decompress(bytes: &[u8], trust: Trust, output: &mut Output) -> Result<(),
                 data.len()
             }
             Block::Compressed(data) => {
-                let room = output.room(frame.max_block_bytes.min(data.len() * MAX_RATIO));
-                block::decompress_into(data, room).map_err(|_| BAD)?
+                if trust == Trust::Unchecked {
+                    check_block(data, frame.max_block_bytes).ok_or(BAD)?;
+                }
+                let most = frame.max_block_bytes.min(data.len() * MAX_RATIO);
+                ::lz4::block::decompress_to_buffer(data, Some(most as i32), output.room(most))
+                    .map_err(|_| BAD)?
             }
         };
         output.advance(len)?;
@@ -114,41 +121,37 @@ pub fn decompress(bytes: &[u8], trust: Trust, output: &mut Output) -> Result<(),
     if size_agrees && frame.rest.is_empty() { Ok(()) } else { Err(BAD) }
 }
 
-/// Checks that each block ends as the format requires. Our decoder does not mind, but the
-/// reference decoder, which most clients use, does.
-pub fn check_block_endings(bytes: &[u8]) -> Result<(), BatchError> {
-    let mut frame = Frame::open(bytes)?;
-    while let Some(next) = frame.next_block()? {
-        if let Block::Compressed(data) = next {
-            check_ending(data, frame.max_block_bytes).ok_or(BAD)?;
-        }
-    }
-    Ok(())
-}
-
-/// A block's last match must be followed by 5 literals, and start 12 bytes before the room ends.
-fn check_ending(mut block: &[u8], room: usize) -> Option<()> {
-    fn take_length(input: &mut &[u8], nibble: u8) -> Option<usize> {
-        let (mut length, mut has_more) = (usize::from(nibble), nibble == 15);
-        while has_more {
-            let byte = *input.split_off_first()?;
-            length += usize::from(byte);
-            has_more = byte == 255;
+/// Checks the rules of the format that some decoders enforce and others do not. A match must begin within what has
+/// been written. The last one must be followed by 5 literals, and start 12 bytes before the room ends.
+fn check_block(block: &[u8], room: usize) -> Option<()> {
+    // In wide events about every other length takes a further byte, so that is no branch.
+    #[inline(always)]
+    fn take_length(block: &[u8], at: &mut usize, nibble: u8) -> Option<usize> {
+        let mut more = select_unpredictable(nibble == 15, *block.get(*at)?, 0);
+        let mut length = usize::from(nibble) + usize::from(more);
+        *at += usize::from(nibble == 15);
+        while more == 255 {
+            more = *block.get(*at)?;
+            (length, *at) = (length + usize::from(more), *at + 1);
         }
         Some(length)
     }
 
-    let (mut written, mut last_match) = (0, None);
+    let (mut at, mut written, mut last_match) = (0, 0, None);
     loop {
-        let token = *block.split_off_first()?;
-        let literals = take_length(&mut block, token >> 4)?;
-        if literals == block.len() {
-            let is_sound = last_match.map_or(literals > 0, |at| literals >= 5 && at + 12 <= room);
-            return is_sound.then_some(());
+        let token = *block.get(at)?;
+        at += 1;
+        let literals = take_length(block, &mut at, token >> 4)?;
+        (at, written) = (at + literals, written + literals);
+        let Some(&[low, high]) = block.get(at..at + 2) else {
+            let is_sound = last_match.is_none_or(|start| literals >= 5 && start + 12 <= room);
+            return (is_sound && at == block.len() && written <= room).then_some(());
+        };
+        if !(1..=written).contains(&usize::from(u16::from_le_bytes([low, high]))) {
+            return None;
         }
-        block = block.get(literals + 2..)?;
-        last_match = Some(written + literals);
-        written += literals + 4 + take_length(&mut block, token & 15)?;
+        (at, last_match) = (at + 2, Some(written));
+        written += 4 + take_length(block, &mut at, token & 15)?;
     }
 }
 
@@ -182,5 +185,78 @@ impl Encoder {
             out.truncate(start + 4 + len.min(chunk.len()));
         }
         out.extend_from_slice(&[0; 4]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn put_length(length: usize, block: &mut Vec<u8>) {
+        if let Some(more) = length.checked_sub(15) {
+            block.extend(std::iter::repeat_n(255, more / 255).chain([(more % 255) as u8]));
+        }
+    }
+
+    /// A block that is near the format's limits, and whether it keeps the rules for its end.
+    fn near_miss(rng: &mut SmallRng, room: usize) -> (Vec<u8>, bool) {
+        let lengths = [0, 1, 4, 5, 6, 8, 14, 15, 16, 40, 269, 270, 271, 525];
+        let (mut block, mut written, mut last_match) = (Vec::new(), 0, None);
+        for matches_left in (0..rng.random_range(1..6)).rev() {
+            let [literals, mut copied] = [(); 2].map(|()| *lengths.choose(rng).unwrap());
+            written += literals;
+            if matches_left == 2 && rng.random_ratio(1, 4) {
+                copied = room.saturating_sub(written + rng.random_range(10..40));
+            }
+            block.push((literals.min(15) << 4 | copied.min(15)) as u8);
+            put_length(literals, &mut block);
+            block.extend((0..literals).map(|_| rng.random::<u8>()));
+            if matches_left == 0 {
+                let least = if last_match.is_some() { 5 } else { 1 };
+                return (block, literals >= least && last_match.is_none_or(|at| at + 12 <= room));
+            }
+            block.extend((rng.random_range(0..written + 2) as u16).to_le_bytes());
+            put_length(copied, &mut block);
+            (last_match, written) = (Some(written), written + 4 + copied);
+        }
+        unreachable!("the last sequence ends the block")
+    }
+
+    fn decode(block: &[u8], trust: Trust) -> Option<Vec<u8>> {
+        let mut frame = Vec::new();
+        Encoder::new().compress(&[], &mut frame);
+        let end = frame.split_off(frame.len() - 4);
+        frame.extend([&(block.len() as u32).to_le_bytes(), block, &end].concat());
+        let mut output = Output::default();
+        decompress(&frame, trust, &mut output).ok().map(|()| output.written().to_vec())
+    }
+
+    /// Earlier releases stored just the blocks that `lz4_flex` reads and that end soundly.
+    #[test]
+    fn a_block_is_taken_just_if_it_ends_soundly_and_another_decoder_reads_it_alike() {
+        let (mut rng, mut taken) = (SmallRng::seed_from_u64(1), 0);
+        let mut room = vec![0; SMALLEST_BLOCK_BYTES];
+        let mut other =
+            |it: &[u8]| block::decompress_into(it, &mut room).ok().map(|len| room[..len].to_vec());
+        for _ in 0..20_000 {
+            let (mut block, ends_soundly) = near_miss(&mut rng, SMALLEST_BLOCK_BYTES);
+            let expected = other(&block).filter(|_| ends_soundly);
+            assert_eq!(decode(&block, Trust::Unchecked), expected, "{block:?}");
+            if expected.is_some() {
+                assert_eq!(decode(&block, Trust::Validated), expected, "{block:?}");
+                taken += 1;
+            }
+            let at = rng.random_range(0..block.len());
+            block[at] = rng.random();
+            block.truncate(if rng.random() { at + 1 } else { usize::MAX });
+            if let Some(ours) = decode(&block, Trust::Unchecked) {
+                assert_eq!(Some(ours), other(&block), "{block:?}");
+            }
+        }
+        assert!(taken > 5_000, "{taken}");
     }
 }

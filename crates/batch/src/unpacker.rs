@@ -2,7 +2,7 @@
 
 use crate::columns::Decoded;
 use crate::compression::{Decompressor, Trust};
-use crate::{Batch, BatchBuilder, BatchError, Columns, Compression, Record, Records, lz4};
+use crate::{Batch, BatchBuilder, BatchError, Columns, Compression, Record, Records};
 
 /// The most that one batch's records may take once decompressed.
 pub const MAX_UNPACKED_BYTES: usize = 32 << 20;
@@ -103,9 +103,6 @@ impl Unpacker {
             }
             max_timestamp_ms = max_timestamp_ms.max(record.timestamp_ms);
             visit(&record);
-        }
-        if batch.compression()? == Compression::Lz4 {
-            lz4::check_block_endings(batch.payload())?;
         }
         Ok(Validated { max_timestamp_ms, unpacked_bytes: payload.len() })
     }
