@@ -1,10 +1,15 @@
 //! A quick reader for the JSON that nearly every event is: one flat object of strings without
-//! escapes and of whole numbers. It judges nothing else, and leaves that to the full parser.
+//! escapes and of whole numbers. Long or nested objects are read by their [`Outline`].
+//! Whatever neither takes is left to the full parser.
 
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tagline_batch::Field;
 
+use super::outline::Outline;
+
+/// From this length on, an outline is quicker even for a flat object.
+const LONG_BYTES: usize = 384;
 /// A number of this many digits fits in 63 bits.
 const MAX_DIGITS: usize = 18;
 /// A one in each byte.
@@ -19,14 +24,15 @@ pub enum FlatValue<'a> {
     Whole(u64),
 }
 
-/// Reads a JSON object whose values are all plain strings or whole numbers, without copying anything.
+/// Reads those fields of a JSON object that are plain strings or whole numbers, without copying anything.
 ///
-/// It gives `None` for any other text, sound or not, so a decoder falls back on a full parser then.
+/// The other fields may have any values, and are checked to be sound JSON. It gives `None` for any text that is not,
+/// and for some that are, so a decoder falls back on a full parser then.
 ///
 /// ```
 /// use tagline_stream::{FlatObject, FlatValue};
 ///
-/// let fields = FlatObject::pick(r#"{"user":"ada","ts":7}"#, ["user", "ts", "page"]);
+/// let fields = FlatObject::pick(r#"{"user":"ada","tags":[1.5],"ts":7}"#, ["user", "ts", "page"]);
 /// assert_eq!(fields, Some([Some(FlatValue::Plain("ada")), Some(FlatValue::Whole(7)), None]));
 /// ```
 pub struct FlatObject<'a> {
@@ -46,6 +52,57 @@ impl<'a> FlatObject<'a> {
     /// It is quickest if the names are in the order of the text. They must differ, and need no escapes.
     #[inline(always)]
     pub fn pick<const N: usize>(
+        text: &'a str,
+        names: [&str; N],
+    ) -> Option<[Option<FlatValue<'a>>; N]> {
+        if text.len() < LONG_BYTES
+            && let Some(values) = Self::pick_flat(text, names)
+        {
+            return Some(values);
+        }
+        let mut values = [None; N];
+        Self::pick_outlined(text, &names, &mut values)?;
+        Some(values)
+    }
+
+    #[inline(never)]
+    fn pick_outlined(
+        text: &'a str,
+        names: &[&str],
+        values: &mut [Option<FlatValue<'a>>],
+    ) -> Option<()> {
+        let outline = Outline::of(text)?;
+        // Most names are passed over by their first letter and their length.
+        let bit_of = |name: &[u8]| {
+            1_u64 << ((5 * name.len() + name.first().map_or(0, |&it| it.into())) % 64)
+        };
+        let wanted = names.iter().fold(0, |all, name| all | bit_of(name.as_bytes()));
+        for start in outline.names() {
+            let name = &text.as_bytes()[start..string_end(text.as_bytes(), start)?];
+            if wanted & bit_of(name) != 0
+                && let Some(at) = names.iter().position(|it| it.as_bytes() == name)
+            {
+                values[at] = Some(Self::after_name(text, start + name.len())?.sound_value()?);
+            }
+        }
+        Some(())
+    }
+
+    /// In a sound object, the place behind the colon that follows a name's closing quote.
+    #[inline(always)]
+    fn after_name(text: &'a str, quote: usize) -> Option<Self> {
+        Some(Self { text, at: past(b':', text.as_bytes(), quote + 1)? })
+    }
+
+    /// The next value of a sound object, if all of it is flat.
+    #[inline(always)]
+    fn sound_value(&mut self) -> Option<FlatValue<'a>> {
+        let value = self.value()?;
+        (!matches!(self.text.as_bytes().get(self.at)?, b'.' | b'e' | b'E')).then_some(value)
+    }
+
+    #[inline(always)]
+    fn pick_flat<const N: usize>(
         text: &'a str,
         names: [&str; N],
     ) -> Option<[Option<FlatValue<'a>>; N]> {
@@ -82,6 +139,11 @@ impl<'a> FlatObject<'a> {
         number_of: impl Fn(&str) -> Option<usize>,
         mut visit: impl FnMut(usize, Field<'a>) -> Option<()>,
     ) -> Option<()> {
+        if text.len() >= LONG_BYTES
+            && let Some(outline) = Outline::of(text)
+        {
+            return Self::for_each_outlined(text, &outline, expected, &number_of, &mut visit);
+        }
         let (mut object, mut next) = (Self::new(text), 0);
         while !object.is_finished() {
             let is_next = expected.get(next).is_some_and(|name| object.skip_name(name));
@@ -89,6 +151,26 @@ impl<'a> FlatObject<'a> {
             let value = object.any_value()?;
             if let Some(number) = number {
                 visit(number, value)?;
+                next = number.saturating_add(1);
+            }
+        }
+        Some(())
+    }
+
+    #[inline(never)]
+    fn for_each_outlined(
+        text: &'a str,
+        outline: &Outline,
+        expected: &[String],
+        number_of: &dyn Fn(&str) -> Option<usize>,
+        visit: &mut dyn FnMut(usize, Field<'a>) -> Option<()>,
+    ) -> Option<()> {
+        let mut next = 0;
+        for start in outline.names() {
+            let name = text.get(start..string_end(text.as_bytes(), start)?)?;
+            let is_next = expected.get(next).is_some_and(|it| it == name);
+            if let Some(number) = if is_next { Some(next) } else { number_of(name) } {
+                visit(number, Self::after_name(text, start + name.len())?.any_value()?)?;
                 next = number.saturating_add(1);
             }
         }

@@ -1,6 +1,9 @@
 //! Reading the JSON that nearly every event is, in a third of a full parser's time.
 
+mod bits;
 mod flat;
+mod grammar;
+mod outline;
 mod structs;
 
 pub use flat::{FlatObject, FlatValue};
