@@ -164,7 +164,9 @@ fn an_lz4_block_that_only_lenient_decoders_take_is_refused() {
     let block = [0x74, 30, 0, 0, 0, 1, 18, b'a', 1, 0, 0x10, 0];
     bytes.extend([&[12, 0, 0, 0][..], &block, &[0; 4]].concat());
     let bytes = reseal(bytes);
-    assert_eq!(our_rows(&bytes), [(0, None, Some(b"aaaaaaaaa".to_vec()))]);
+    let mut plain = [0; 16];
+    assert_eq!(lz4_flex::block::decompress_into(&block, &mut plain).ok(), Some(16));
+    assert_eq!(plain, *b"\x1e\0\0\0\x01\x12aaaaaaaaa\0");
     assert_eq!(validate(&bytes), Err(BatchError::Undecodable(Compression::Lz4)));
 }
 
