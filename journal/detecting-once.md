@@ -25,6 +25,7 @@ Nodes now beat as soon as their leads change, and stop waiting for an old contro
 Placement also waited 200 ms for workers to gather, which a finished roll call makes needless.
 
 At first the roll call's 150 ms began when the controller had read the catalog, 50 ms after its election. Tasks ran after 564 to 616 ms. They now count from the election, since workers began to search by then.
+In three runs at a load of 96, tasks then ran 238, 297 and 584 ms after the last election, where the median charge took 40, 67 and 143 ms.
 
 ## The client
 
@@ -44,3 +45,13 @@ records whom it voted for, or else the most preferred of the peers that it heard
 
 The new timing made `a_follower_that_copies_many_shards_at_once_keeps_the_room_that_trims_need` fail, and one of eight other seeds of its script. With 32 shards, logging their new states took more than
 the follower's reserve. The store now counts its manifest's size as room that is spoken for. None of 24 seeds is stuck since, but in two under 8 KB were left.
+
+## Standbys
+
+Where every node leads, standbys went to the least loaded workers, and read from any follower. After a failover, their tasks had to move again, to the new leaders' machines.
+A standby now goes beside its shard's next leader, and reads from that node. The exception is a machine that would then inherit more from one worker than it may carry, as in a cluster of three.
+
+With eight machines, all 32 standbys were there. A dark rack's eight tasks ran again after 400 to 600 ms, each beside its new leader, and none moved in the next ten seconds.
+The saving in bytes was lost in the noise of a loaded machine.
+
+Standbys are still off by default, since each doubles its task's memory. One that keeps only indexes has not been built, and neither has a claim that does without the controller.

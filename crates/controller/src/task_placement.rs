@@ -6,8 +6,8 @@
 //!
 //! One thing outweighs evenness: a task beside its home shard's leader saves network hops, so the
 //! workers there may carry up to half as much again as the mean. Machines that only hold followers
-//! are left out of that mean. They are given the standbys, which can read from them over loopback
-//! and are beside a likely next leader.
+//! are left out of that mean. A standby goes beside the shard's next leader, as long as that machine
+//! could take the task within the same limit. It reads there over loopback, and need not move after a failover.
 //!
 //! Large tasks that have lost their worker, and have no standby, are an exception. Events wait while
 //! their state is read, so they are spread over all workers, and move to their leader's machine later.
@@ -73,7 +73,7 @@ pub(super) struct TaskPlacement {
 /// For each shard, the workers on its preferred leader's machine, and the most that they may carry.
 pub(super) struct Locality {
     workers: BTreeMap<ShardId, Vec<WorkerId>>,
-    /// The workers on the machines of its other replicas, if those lead nothing.
+    /// The workers on the machines of its other replicas, the next leader's first.
     followers: BTreeMap<ShardId, Vec<WorkerId>>,
     pub cap: u64,
 }
@@ -97,8 +97,8 @@ impl Locality {
             followers.insert(shard, beside.flatten().copied().collect());
         }
         let leading: BTreeSet<_> = workers.values().flatten().copied().collect();
-        followers.values_mut().for_each(|all| all.retain(|worker| !leading.contains(worker)));
-        let following: BTreeSet<_> = followers.values().flatten().collect();
+        let following = followers.values().flatten().filter(|worker| !leading.contains(worker));
+        let following = BTreeSet::from_iter(following);
         let count = (candidates.len() - following.len()).max(1) as u64;
         let cap = (total_weight * 3 / 2 / count).max(total_weight.div_ceil(count));
         Self { workers, followers, cap }
@@ -331,8 +331,14 @@ impl Placer {
         wanted: usize,
     ) {
         let mut loads = BTreeMap::<_, WorkerLoad>::new();
+        // What each worker runs, and what it would take over from each other one.
+        let (mut own, mut inherited) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
         for seat in &*seats {
-            seat.standbys.iter().for_each(|&it| loads.entry(it).or_default().add(seat.load, 1));
+            *own.entry(seat.worker).or_default() += seat.weight;
+            for &standby in &seat.standbys {
+                loads.entry(standby).or_default().add(seat.load, 1);
+                *inherited.entry((standby, seat.worker)).or_default() += seat.weight;
+            }
         }
         let mut pool = WorkersByLoad::new(all, &mut loads);
         let many_racks = all.iter().any(|&it| scene.rack(it) != scene.rack(all[0]));
@@ -345,10 +351,17 @@ impl Placer {
             seat.standbys.truncate(wanted);
             while seat.standbys.len() < wanted {
                 let free = |&it: &WorkerId| apart(it) && !seat.standbys.contains(&it);
-                let in_cell = near.followers.get(&seat.home).into_iter().flatten().copied();
-                let in_cell = in_cell.filter(|&it| pool.load(it) + seat.weight <= near.cap);
-                let Some(standby) = in_cell.chain(pool.lightest_first()).find(free) else { break };
+                let has_room = |&it: &WorkerId| {
+                    let own = own.get(&Some(it)).unwrap_or(&0);
+                    let fits = |so_far: &u64| own + so_far + seat.weight <= near.cap;
+                    pool.load(it) + seat.weight <= near.cap
+                        && inherited.get(&(it, seat.worker)).is_none_or(fits)
+                };
+                let beside = near.followers.get(&seat.home).into_iter().flatten().copied();
+                let choice = beside.filter(has_room).chain(pool.lightest_first()).find(free);
+                let Some(standby) = choice else { break };
                 pool.add(standby, seat.load, 1);
+                *inherited.entry((standby, seat.worker)).or_default() += seat.weight;
                 seat.standbys.push(standby);
             }
         }

@@ -156,7 +156,11 @@ impl ChangelogReader {
         let spec = ReadSpec {
             from,
             through,
-            source,
+            source: if through.is_none() && source == Source::Follower {
+                Source::NextLeader
+            } else {
+                source
+            },
             window_bytes: through.map_or(STANDBY_WINDOW_BYTES, |_| TAKEOVER_WINDOW_BYTES),
             push_interval: through.map_or(STANDBY_PUSH_INTERVAL, |_| Duration::ZERO),
             ..ReadSpec::new([self.tag])

@@ -12,7 +12,7 @@ use super::task_session::TaskSession;
 pub(super) struct Reads(usize, Source);
 
 /// Nobody waits for a standby's indexes, and entering them at full speed would delay the tasks beside it.
-pub(super) const STANDBY_INDEXES: Reads = Reads(2, Source::Follower);
+pub(super) const STANDBY_INDEXES: Reads = Reads(2, Source::NextLeader);
 /// Events wait for those of a takeover. They are large, so all replicas' links are used.
 pub(super) const TAKEOVER_INDEXES: Reads = Reads(12, Source::AnyReplica);
 /// A block is small and holds up events, so it comes from the leader, like the task's input.

@@ -1,6 +1,6 @@
 //! How soon tasks leave a machine that is slow, or was lost with the controller, and when they stay.
 
-use tagline_log::NodeId;
+use tagline_log::{NodeId, ShardId};
 
 use crate::world::{World, millis, plan};
 
@@ -79,4 +79,30 @@ fn a_worker_that_stops_again_and_again_gets_no_tasks_back_and_makes_nobody_more_
     world.workers[1].frozen = true;
     world.run(millis(400));
     assert_eq!(world.loads()[2..].iter().sum::<usize>(), 56);
+}
+
+#[test]
+fn standbys_are_beside_the_next_leaders_so_that_no_task_moves_twice_when_a_machine_is_lost() {
+    let mut world = World::on_racks(&[0, 1, 2, 3, 0, 1, 2, 3], 32, 0);
+    for at in 0..8 {
+        world.add_worker();
+        world.workers[at].worker.host = format!("host-{}", at + 1);
+    }
+    let mut plan = plan(32, 1);
+    plan.tasks.iter_mut().zip(1..).for_each(|(task, home)| task.home = ShardId(home));
+    world.start(plan).unwrap();
+    world.run(millis(5000));
+    for (task, assignment) in &world.catalog.assignments {
+        let replicas = &world.catalog.shards[&ShardId(task.index as u16 + 1)].replicas;
+        let workers = [assignment.worker, assignment.standbys[0]];
+        let hosts = workers.map(|it| &world.catalog.workers[&it].host);
+        assert_eq!(hosts, [0, 1].map(|nth| &world.catalog.nodes[&replicas[nth]].host), "{task:?}");
+    }
+    world.kill(0);
+    world.live_nodes.remove(&NodeId(1));
+    let claims = [200, 10_000].map(|time_ms| {
+        world.run(millis(time_ms));
+        Vec::from_iter(world.catalog.assignments.values().map(|it| it.claim))
+    });
+    assert_eq!((world.loads().iter().sum::<usize>(), &claims[0]), (32, &claims[1]));
 }

@@ -91,10 +91,7 @@ impl Session {
         let work = self.attempts[&attempt].1;
         let other = match (work, self.aim_of(work)) {
             (_, Some((shard, Source::Leader))) => self.router.holder_after(shard, Some(silent)),
-            (Work::Read(read, shard), Some((_, source))) => {
-                let turn = self.reads[&read].inlets[&shard].failures + 1;
-                self.router.replica(shard, source, read.0, turn)
-            }
+            (Work::Read(read, shard), _) => self.node_to_read(read, shard, 1),
             _ => None,
         };
         if let Some(other) = other.filter(|&other| other != silent) {

@@ -91,6 +91,8 @@ pub enum Source {
     Follower,
     /// The same, but reads are shared out among the leader too. It is for history that events are waiting for.
     AnyReplica,
+    /// As [`Source::Follower`], but from the one that would lead next. Standbys run on its machine.
+    NextLeader,
 }
 
 /// The next slices of a read. A record's slices are never split between batches.

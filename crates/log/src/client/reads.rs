@@ -65,12 +65,11 @@ impl Session {
 
     pub(super) fn subscribe(&mut self, read: ReadKey, shard: ShardId) {
         let work = Work::Read(read, shard);
-        let Some(merge) = self.reads.get_mut(&read) else { return };
-        let node = match merge.spec.source {
-            Source::Leader => self.router.leader(shard),
-            source => self.router.replica(shard, source, read.0, merge.inlets[&shard].failures),
-        };
-        let Some(node) = node else { return self.retry(work, false) };
+        if !self.reads.contains_key(&read) {
+            return;
+        }
+        let Some(node) = self.node_to_read(read, shard, 0) else { return self.retry(work, false) };
+        let merge = self.reads.get_mut(&read).expect("found above");
         let Some(subscription) = merge.resume(shard) else { return };
         let debt = match (subscription.leader_only, merge.spec.through) {
             (false, Some(_)) => Expectation::Answer,
@@ -80,6 +79,20 @@ impl Session {
         merge.inlets.get_mut(&shard).expect("just resumed").subscription = Some((node, id));
         self.attempts.insert(id, (node, work));
         self.hedge(node, id);
+    }
+
+    /// Where an open read goes now, or after so many `further` failures.
+    pub(super) fn node_to_read(
+        &mut self,
+        read: ReadKey,
+        shard: ShardId,
+        further: u64,
+    ) -> Option<NodeId> {
+        let Merge { spec, inlets, .. } = &self.reads[&read];
+        match spec.source {
+            Source::Leader => self.router.leader(shard),
+            source => self.router.replica(shard, source, read.0, inlets[&shard].failures + further),
+        }
     }
 
     pub(super) fn handle_delivery(

@@ -134,7 +134,8 @@ impl Router {
         let leader = self.leader(shard)?;
         let replicas = self.topology.shards.get(&shard)?.replicas.iter().copied();
         let mut nodes: Vec<_> = replicas.filter(|&n| n != leader && self.is_usable(n)).collect();
-        let first = spread as usize % nodes.len().max(1);
+        let first =
+            if source == Source::NextLeader { 0 } else { spread as usize % nodes.len().max(1) };
         nodes.rotate_left(first);
         nodes.push(leader);
         let skipped = if source == Source::AnyReplica { spread } else { 0 };

@@ -83,3 +83,17 @@ fn a_leader_that_is_only_far_away_is_not_left_for_a_near_follower_again_and_agai
     stage.slow_link(NODES[0], ms(0));
     stage.finish();
 }
+
+#[test]
+fn all_reads_from_the_next_leader_go_to_the_most_preferred_follower() {
+    let mut stage = Stage::group(3);
+    let (writer, user) = (stage.writer(HOME), stage.user());
+    let spec = ReadSpec { source: Source::NextLeader, ..ReadSpec::new([ORDERS]) };
+    let reads = [(); 2].map(|()| stage.client(user).read(spec.clone()));
+    stage.run_for(ms(100));
+    stage.cut(user, NODES[2]);
+    let position = stage.save(writer, ORDERS);
+    stage.run_for(ms(100));
+    assert_eq!(reads.map(|read| stage.seen(read)), [[position]; 2]);
+    stage.finish();
+}
