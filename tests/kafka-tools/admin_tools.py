@@ -19,6 +19,10 @@ STEPS = [
     ("kafka-console-consumer --topic t --command-property group.protocol=consumer", "group.protocol=classic"),
     ("kafka-console-share-consumer --topic t --timeout-ms 15000", "does not support the share group protocol"),
     ("kafka-producer-perf-test --topic t --num-records 1 --record-size 1 --throughput 1 --transactional-id x", "1 records sent"),
+    ("kafka-transactions list", "CompleteCommit"),
+    ("kafka-transactions forceTerminateTransaction --transactionalId x", ""),
+    ("kafka-transactions describe --transactional-id x", "Empty"),
+    ("kafka-transactions describe-producers --topic t --partition 0", "ProducerEpoch"),
 ]
 
 with cluster() as site:

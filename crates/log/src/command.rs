@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::format::VariantSince;
 use crate::transaction::{
-    HomeStep, NameState, Overdue, SlotState, SlotStep, Stage, TransactionId, TransactionRefusal,
+    HomeStep, NameState, Overdue, SlotFilter, SlotState, SlotStep, Stage, StagedTag, TransactionId,
+    TransactionRefusal,
 };
 use crate::{
     CatalogPolicy, ClockNotice, ClockSkew, EpochStart, MovedState, NodeId, OffsetGaps, Position,
@@ -331,6 +332,12 @@ pub enum Query {
     /// Gives [`Answer::Overdue`].
     #[serde(with = "VariantSince::<22>")]
     Overdue(()),
+    /// Gives [`Answer::Names`] for the names after this one: all, or if it is set only those with an unfinished transaction.
+    #[serde(with = "VariantSince::<22>")]
+    Names((String, bool)),
+    /// Gives [`Answer::Staged`].
+    #[serde(with = "VariantSince::<22>")]
+    Staged(SlotFilter),
 }
 
 /// Anything that a shard can be asked.
@@ -404,6 +411,12 @@ pub enum Answer {
     /// The policy is taken, but transactions have batches staged for spaces that it closes. They may still publish those.
     #[serde(with = "VariantSince::<22>")]
     StillStaged(()),
+    /// Up to a thousand names, in order.
+    #[serde(with = "VariantSince::<22>")]
+    Names(Vec<(String, NameState)>),
+    /// The tags of the shard's slots that the filter takes, including those that have moved on.
+    #[serde(with = "VariantSince::<22>")]
+    Staged(Vec<StagedTag>),
 }
 
 /// A shard's leader, and the Raft term in which it leads.

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::record::PackedRun;
-use crate::transaction::{MAX_NAME_BYTES, SlotStep};
+use crate::transaction::{MAX_NAME_BYTES, SlotFilter, SlotStep};
 use crate::{
     BackupStep, Command, MAX_RECORD_BYTES, Operation, PublishItem, Query, ShardId, Stamp, Tag,
 };
@@ -68,7 +68,9 @@ impl Operation {
             Self::Command(command) => {
                 Ok(ValidOperation { stamp: command.vet_all_but_run()?, run_bytes: 0 })
             }
-            Self::Query(Query::Describe(tags)) if tags.len() > MAX_OPERATION_TAGS => {
+            Self::Query(Query::Describe(tags) | Query::Staged(SlotFilter::Tags(tags)))
+                if tags.len() > MAX_OPERATION_TAGS =>
+            {
                 Err(Violation::TooManyTags)
             }
             Self::Query(_) => Ok(ValidOperation::default()),

@@ -111,6 +111,8 @@ impl Authorizer {
                 | Query::LastThrough(..)
                 | Query::OnEveryReplica
                 | Query::Name(_)
+                | Query::Names(_)
+                | Query::Staged(_)
                 | Query::Overdue(()),
             )
             | Operation::Command(Command::AcceptClocks(_) | Command::DoubtSeals(_)) => {

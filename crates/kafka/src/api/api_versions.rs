@@ -53,8 +53,16 @@ fn served_now(broker: &Broker) -> ApiVersionsResponse {
     use ApiKey::*;
     let mut listing = listing();
     if !transactions::are_served(&broker.host.catalog.borrow()) {
-        let withheld =
-            [AddPartitionsToTxn, AddOffsetsToTxn, EndTxn, TxnOffsetCommit].map(|it| it as i16);
+        let withheld = [
+            AddPartitionsToTxn,
+            AddOffsetsToTxn,
+            EndTxn,
+            TxnOffsetCommit,
+            DescribeProducers,
+            DescribeTransactions,
+            ListTransactions,
+        ]
+        .map(|it| it as i16);
         listing.api_keys.retain(|it| !withheld.contains(&it.api_key));
     }
     listing

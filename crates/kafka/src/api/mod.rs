@@ -22,6 +22,8 @@ mod describe_acls;
 mod describe_configs;
 mod describe_groups;
 mod describe_log_dirs;
+mod describe_producers;
+mod describe_transactions;
 mod end_txn;
 mod fetch;
 mod find_coordinator;
@@ -33,6 +35,7 @@ mod leader_hints;
 mod leave_group;
 mod list_groups;
 mod list_offsets;
+mod list_transactions;
 mod metadata;
 mod offset_commit;
 mod offset_delete;
@@ -267,6 +270,9 @@ plain_apis! {
     add_partitions_to_txn: AddPartitionsToTxnRequest, 0..=3;
     add_offsets_to_txn: AddOffsetsToTxnRequest, 0..=4;
     txn_offset_commit: TxnOffsetCommitRequest, 0..=4;
+    describe_producers: DescribeProducersRequest, 0..=0;
+    describe_transactions: DescribeTransactionsRequest, 0..=0;
+    list_transactions: ListTransactionsRequest, 0..=2;
 }
 
 /// Starts on a request. By the time this returns, a produce request has its place in the log's

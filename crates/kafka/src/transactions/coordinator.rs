@@ -246,6 +246,7 @@ mod tests {
         let last = phase.map(|phase| Transaction {
             id,
             phase,
+            opened_ms: 0,
             deadline_ms: 0,
             shards: Vec::new(),
             may_be_torn: false,

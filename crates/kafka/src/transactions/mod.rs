@@ -5,6 +5,7 @@
 //! Batches are staged by `api/produce`, and a group's offsets wait in `groups/pending`.
 
 mod coordinator;
+mod inspect;
 mod latest;
 mod paced_log;
 
@@ -21,6 +22,7 @@ use tagline_transactions::{Name, PIECE_BYTES, Settler, Turns};
 use tokio::time::sleep;
 
 pub use coordinator::{Holder, TransactionError};
+pub use inspect::{STATES, state_name};
 pub use latest::Connection;
 
 use crate::groups::shard_of;

@@ -113,6 +113,8 @@ pub struct Transaction {
     pub id: TransactionId,
     /// How far it has come.
     pub phase: Phase,
+    /// The home's [logged time](crate::SliceMeta::logged_ms) when it was opened. It is only for people.
+    pub opened_ms: u64,
     /// The home's uptime from which it is [overdue](super::Overdue), unless it is finished.
     pub deadline_ms: u64,
     /// Until it is finished, where it may have opened slots, in ascending order.

@@ -18,7 +18,7 @@ mod staging;
 use serde::{Deserialize, Serialize};
 
 pub use home::{HomeStep, NameState, Phase, Standing, Transaction};
-pub use slot::{Extent, Piece, SlotHeader, SlotState, SlotStep};
+pub use slot::{Extent, Piece, SlotFilter, SlotHeader, SlotState, SlotStep, StagedTag};
 pub use staging::{STAGING_SPACE, Stage, StagedBatch};
 
 use crate::ShardId;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{MAX_NAME_BYTES, MAX_TIMEOUT_MS};
+use super::{MAX_NAME_BYTES, MAX_TIMEOUT_MS, TransactionId};
 use crate::{ShardId, Stamp, Tag};
 
 /// A change to a slot. Each gives [`Answer::Slot`](crate::Answer::Slot), as things stand after it.
@@ -99,4 +99,24 @@ pub struct SlotState {
     pub next: Option<Extent>,
     /// Its tags that have moved on, and where to.
     pub departed: Vec<(Tag, ShardId)>,
+}
+
+/// What a [`Query::Staged`](crate::Query::Staged) asks about.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlotFilter {
+    /// Every tag of this transaction's slot.
+    Transaction(TransactionId),
+    /// These tags, in ascending order, in every slot.
+    Tags(Vec<Tag>),
+}
+
+/// One tag of one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedTag {
+    /// The slot's transaction.
+    pub id: TransactionId,
+    /// The tag.
+    pub tag: Tag,
+    /// The lowest offset that the slot's next batch for it can get.
+    pub first_offset: u64,
 }

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use tagline_batch::{BatchBuilder, Compression};
 
 use crate::harness::{Cluster, persist};
-use crate::transactions::{Teller, init_request};
+use crate::transactions::{Teller, describe_producers, init_request};
 use crate::wire::*;
 
 /// Sound requests, which were all answered in a form that clients can decode.
@@ -112,6 +112,15 @@ impl Corpus {
         self.add(teller.add_request(&[0]));
         self.add(teller.add_offsets_request());
         self.add(teller.offset_request(1));
+        self.add(describe_producers());
+        self.add(
+            DescribeTransactionsRequest::default()
+                .with_transactional_ids(vec![TransactionalId("teller".into())]),
+        );
+        self.add(
+            ListTransactionsRequest::default().with_transactional_id_pattern(Some("t.*".into())),
+        );
+        self.add(ListTransactionsRequest::default());
         self.add(teller.end_request(false));
     }
 

@@ -430,3 +430,71 @@ fn a_job_does_not_start_on_an_output_to_which_a_transaction_may_still_commit() {
     cluster.end(teller, false).unwrap();
     cluster.cli().wait_until("its tasks are placed", PATIENCE, is_placed).unwrap();
 }
+
+pub fn describe_producers() -> DescribeProducersRequest {
+    let wanted = describe_producers_request::TopicRequest::default().with_name(topic());
+    DescribeProducersRequest::default()
+        .with_topics(vec![wanted.with_partition_indexes(vec![0, 1, 999])])
+}
+
+#[test]
+fn tools_find_an_open_transaction_by_its_partition_its_producer_or_its_id() {
+    let cluster = Cluster::start(&["--partitions", "2"]);
+    let [mut open, mut done, _] = ["open", "done", "unused"].map(|it| cluster.teller(it, LONG_MS));
+    cluster.with_leader(|wire| done.write(wire, "a"));
+    cluster.end(done, true).unwrap();
+    cluster.with_leader(|wire| open.write(wire, "b"));
+
+    let partitions = cluster
+        .with_leader(|wire| wire.call_version(0, &describe_producers()))
+        .topics
+        .remove(0)
+        .partitions;
+    let found = partitions.iter().map(|it| {
+        outcome(
+            it.error_code,
+            Vec::from_iter(
+                it.active_producers.iter().map(|it| (*it.producer_id, it.current_txn_start_offset)),
+            ),
+        )
+    });
+    assert_eq!(
+        Vec::from_iter(found),
+        [Ok(vec![(open.producer.id, 1)]), Ok(vec![]), Err(UnknownTopicOrPartition)]
+    );
+
+    let list = |request: ListTransactionsRequest| {
+        let answer = cluster.leader().call_version(2, &request)?;
+        let states = answer
+            .transaction_states
+            .iter()
+            .map(|it| format!("{} {}", *it.transactional_id, it.transaction_state));
+        outcome(answer.error_code, Vec::from_iter(states).join(", "))
+    };
+    let all = ListTransactionsRequest::default;
+    until(|| Ok(list(all())? == "done CompleteCommit, open Ongoing, unused Empty"));
+    for request in [
+        all().with_state_filters(vec!["Ongoing".into()]),
+        all().with_producer_id_filters(vec![open.producer.id.into()]),
+        all().with_transactional_id_pattern(Some("o.*".into())),
+    ] {
+        assert_eq!(list(request), Ok("open Ongoing".into()));
+    }
+    assert_eq!(list(all().with_duration_filter(LONG_MS.into())), Ok("".into()));
+    assert_eq!(
+        list(all().with_transactional_id_pattern(Some(")(".into()))),
+        Err(InvalidRegularExpression)
+    );
+
+    let request = DescribeTransactionsRequest::default()
+        .with_transactional_ids(vec![open.id(), TransactionalId("other".into())]);
+    let states = cluster.with_leader(|wire| wire.call_version(0, &request)).transaction_states;
+    assert_eq!(
+        (states[0].topics[0].partitions.clone(), states[0].transaction_timeout_ms),
+        (vec![0], LONG_MS)
+    );
+    assert!(
+        states[0].transaction_start_time_ms > 0
+            && states[1].error_code == TransactionalIdNotFound.code()
+    );
+}

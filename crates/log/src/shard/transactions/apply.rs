@@ -16,7 +16,7 @@ impl ShardState {
         name: &str,
         step: HomeStep,
     ) -> Result<Option<NameState>, Refusal> {
-        self.transactions.names.step(name, step, self.clock.uptime_ms())?;
+        self.transactions.names.step(name, step, &self.clock)?;
         Ok(self.transactions.name(name).cloned())
     }
 

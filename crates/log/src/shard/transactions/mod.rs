@@ -11,7 +11,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use super::Tags;
-use crate::transaction::{NameState, Overdue};
+use crate::transaction::{NameState, Overdue, SlotFilter, StagedTag};
 use crate::{ShardId, Spaces, Tag};
 use names::Names;
 use slots::Slots;
@@ -23,7 +23,7 @@ const OWNERS_PER_SHARD: usize = 4;
 /// Whoever decides a transaction also settles it. It is overdue once they have been silent for this long.
 const SETTLER_PATIENCE_MS: u64 = 1000;
 /// The most that one answer lists.
-const MAX_OVERDUE: usize = 1000;
+const MAX_LISTED: usize = 1000;
 
 /// It is the default until the shard's first transaction, and so is in no checkpoint of an earlier format.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -38,16 +38,26 @@ impl Transactions {
         self.names.get(name)
     }
 
+    /// See [`Query::Names`](crate::Query::Names).
+    pub fn names(&self, after: &str, only_unfinished: bool) -> Vec<(String, NameState)> {
+        self.names.page(after, only_unfinished, MAX_LISTED)
+    }
+
+    /// See [`Query::Staged`](crate::Query::Staged).
+    pub fn staged(&self, filter: &SlotFilter, tags: &Tags) -> Vec<StagedTag> {
+        self.slots.staged(filter, tags)
+    }
+
     /// See [`Query::Overdue`](crate::Query::Overdue). If there are too many, each answer begins at another
     /// place, so that those which wait for a shard that is down cannot hide the rest.
     pub fn overdue(&self, shard: ShardId, uptime_ms: u64) -> Vec<Overdue> {
         let mut all = Vec::from_iter(
             self.names.overdue(shard, uptime_ms).chain(self.slots.overdue(uptime_ms)),
         );
-        if all.len() > MAX_OVERDUE {
+        if all.len() > MAX_LISTED {
             let start = (uptime_ms % all.len() as u64) as usize;
             all.rotate_left(start);
-            all.truncate(MAX_OVERDUE);
+            all.truncate(MAX_LISTED);
         }
         all
     }

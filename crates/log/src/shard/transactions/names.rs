@@ -1,10 +1,12 @@
 //! The names whose home is this shard: who holds each, and what became of its last transaction.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
 use super::{OWNERS_PER_SHARD, SETTLER_PATIENCE_MS};
+use crate::shard::Clock;
 use crate::transaction::{
     HomeStep, MAX_EPOCH, MAX_OPEN_PER_OWNER, NameState, Overdue, OverdueReason, Phase, Producer,
     Standing, Transaction, TransactionId, TransactionRefusal,
@@ -43,13 +45,26 @@ impl Names {
         self.busy.get(name).or_else(|| self.idle.get(name)).map(|entry| &entry.state)
     }
 
+    /// The first so many names after this one.
+    pub fn page(&self, after: &str, only_unfinished: bool, len: usize) -> Vec<(String, NameState)> {
+        let rest = (Bound::Excluded(after), Bound::Unbounded);
+        let idle = self.idle.range::<str, _>(rest).take(if only_unfinished { 0 } else { len });
+        let names = BTreeMap::from_iter(self.busy.range::<str, _>(rest).take(len).chain(idle));
+        names
+            .into_iter()
+            .take(len)
+            .map(|(name, entry)| (name.clone(), entry.state.clone()))
+            .collect()
+    }
+
     pub fn unfinished(&self) -> usize {
         self.busy.len()
     }
 
-    pub fn step(&mut self, name: &str, step: HomeStep, now_ms: u64) -> Result<(), Refusal> {
+    pub fn step(&mut self, name: &str, step: HomeStep, clock: &Clock) -> Result<(), Refusal> {
+        let now_ms = clock.uptime_ms();
         let mut entry = self.take(name);
-        let outcome = self.apply(&mut entry, step, now_ms);
+        let outcome = self.apply(&mut entry, step, clock);
         if let Some(entry) = entry {
             let used_ms = if outcome.is_ok() { now_ms } else { entry.used_ms };
             self.put(name.into(), Entry { used_ms, ..entry });
@@ -57,7 +72,13 @@ impl Names {
         outcome
     }
 
-    fn apply(&self, entry: &mut Option<Entry>, step: HomeStep, now_ms: u64) -> Result<(), Refusal> {
+    fn apply(
+        &self,
+        entry: &mut Option<Entry>,
+        step: HomeStep,
+        clock: &Clock,
+    ) -> Result<(), Refusal> {
+        let now_ms = clock.uptime_ms();
         if let HomeStep::Register { owner, .. }
         | HomeStep::Open { owner, .. }
         | HomeStep::Decide { owner, .. } = step
@@ -79,7 +100,7 @@ impl Names {
             }
             (HomeStep::Open { .. }, None) => return Err(TransactionRefusal::UnknownName.into()),
             (HomeStep::Open { id, shards, .. }, Some(Entry { state, .. })) => {
-                self.open(state, id, shards, now_ms)?;
+                self.open(state, id, shards, clock)?;
             }
             (HomeStep::Decide { id, commits, .. }, Some(Entry { state, .. })) => {
                 if state.transaction(id).is_some() {
@@ -118,27 +139,33 @@ impl Names {
         state: &mut NameState,
         id: TransactionId,
         mut shards: Vec<ShardId>,
-        now_ms: u64,
+        clock: &Clock,
     ) -> Result<(), Refusal> {
         if id.producer != state.holder || state.standing != Standing::Current {
             return Err(Refusal::Replaced);
         }
-        let deadline_ms = match state.unfinished() {
+        let (opened_ms, deadline_ms) = match state.unfinished() {
             Some(open) if (open.id, open.phase) == (id, Phase::Open) => {
                 shards.extend(&open.shards);
-                open.deadline_ms
+                (open.opened_ms, open.deadline_ms)
             }
             _ if id != state.next_id() => return Err(TransactionRefusal::NotOpen.into()),
             Some(_) => return Err(TransactionRefusal::Unfinished.into()),
             None if !self.has_room(state.owner) => {
                 return Err(TransactionRefusal::TooManyOpen.into());
             }
-            None => now_ms.saturating_add(state.timeout_ms.into()),
+            None => (clock.logged_ms(), clock.uptime_ms().saturating_add(state.timeout_ms.into())),
         };
         shards.sort_unstable();
         shards.dedup();
-        state.last =
-            Some(Transaction { id, phase: Phase::Open, deadline_ms, shards, may_be_torn: false });
+        state.last = Some(Transaction {
+            id,
+            phase: Phase::Open,
+            opened_ms,
+            deadline_ms,
+            shards,
+            may_be_torn: false,
+        });
         Ok(())
     }
 

@@ -9,7 +9,8 @@ use super::{OWNERS_PER_SHARD, SETTLER_PATIENCE_MS};
 use crate::shard::Tags;
 use crate::transaction::{
     Extent, MAX_BYTES_PER_OWNER, MAX_OPEN_PER_OWNER, MAX_TAGS_PER_OWNER, Overdue, OverdueReason,
-    Producer, STAGING_SPACE, SlotHeader, StagedBatch, TransactionId, TransactionRefusal,
+    Producer, STAGING_SPACE, SlotFilter, SlotHeader, StagedBatch, StagedTag, TransactionId,
+    TransactionRefusal,
 };
 use crate::{Refusal, ShardId, Spaces, Stamp, Tag};
 
@@ -71,6 +72,19 @@ impl Slots {
 
     pub fn get(&self, id: TransactionId) -> Option<&Slot> {
         self.slots.get(&id)
+    }
+
+    pub fn staged(&self, filter: &SlotFilter, tags: &Tags) -> Vec<StagedTag> {
+        let slots = match filter {
+            SlotFilter::Transaction(id) => self.slots.range(id..=id),
+            SlotFilter::Tags(_) => self.slots.range(..),
+        };
+        let is_wanted = |tag: &Tag| !matches!(filter, SlotFilter::Tags(wanted) if wanted.binary_search(tag).is_err());
+        let pairs = slots.flat_map(|(&id, slot)| slot.shares.keys().map(move |&tag| (id, tag)));
+        pairs
+            .filter(|it| is_wanted(&it.1))
+            .map(|(id, tag)| StagedTag { id, tag, first_offset: tags.end_offset(tag) })
+            .collect()
     }
 
     fn of_owner(&self, owner: u64) -> impl Iterator<Item = &Slot> {

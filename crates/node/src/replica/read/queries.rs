@@ -31,6 +31,10 @@ pub(crate) fn answer(
         Query::Leader => Answer::Leader(Leader { node: cx.me, term }),
         Query::OnEveryReplica => unreachable!("the leadership answers it"),
         Query::Name(name) => Answer::Name(state.transactions.name(&name).cloned().map(Box::new)),
+        Query::Names((after, only_unfinished)) => {
+            Answer::Names(state.transactions.names(&after, only_unfinished))
+        }
+        Query::Staged(filter) => Answer::Staged(state.transactions.staged(&filter, tags)),
         Query::Overdue(()) => {
             Answer::Overdue(state.transactions.overdue(shard, state.clock.uptime_ms()))
         }

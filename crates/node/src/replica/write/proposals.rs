@@ -403,7 +403,9 @@ fn weight(operation: &Operation, run_bytes: usize, tuning: &Tuning) -> usize {
         },
         Operation::Query(Query::Describe(tags)) => 10 * tags.len(),
         // Its answer can be megabytes, and a proposal's answers are all in memory at once.
-        Operation::Query(Query::List | Query::Overdue(())) => tuning.proposal_bytes / 4,
+        Operation::Query(Query::List | Query::Overdue(()) | Query::Names(_) | Query::Staged(_)) => {
+            tuning.proposal_bytes / 4
+        }
         Operation::Query(_) => 0,
     }
 }

@@ -107,6 +107,12 @@ fn a_flood_of_names_pushes_out_only_its_own_idlest_and_none_that_is_unfinished()
         is_known("quiet") && is_known(NAME) && known.is_sorted() && !known[0] && known[count / 4]
     );
     assert!(home.state.is_sound(HERE));
+    let page = |after: &str, only_unfinished| {
+        Some(home.state.transactions.names(after, only_unfinished)).filter(|it| !it.is_empty())
+    };
+    let pages = std::iter::successors(page("", false), |last| page(&last.last().unwrap().0, false));
+    assert_eq!(pages.flatten().count(), 2 + known.iter().filter(|it| **it).count());
+    assert_eq!(page("", true).unwrap().len(), 1);
     let reopened =
         step(&mut home, &name(0), HomeStep::Open { owner: OWNER, id: id(2), shards: Vec::new() });
     assert_eq!(reopened, Err(TransactionRefusal::UnknownName.into()));
