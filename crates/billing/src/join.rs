@@ -10,6 +10,7 @@ use tagline_stream::{
 };
 
 use crate::events::{Click, Id, Impression};
+use crate::grace::Grace;
 use crate::old_floors::OldFloors;
 use crate::outcomes::{Billable, Cause, Outcome, Reason, Unbilled};
 use crate::room::{RoomPolicy, WhenFull};
@@ -33,7 +34,7 @@ pub struct Held {
 pub struct Limits {
     pub attribution: Duration,
     pub initial_attribution: Duration,
-    pub grace: Duration,
+    pub grace: Grace,
     pub skew: Duration,
     /// Version 2 gives up nothing.
     pub when_full: Option<WhenFull>,
@@ -43,9 +44,11 @@ pub struct Join<V: Version> {
     attribution: Time,
     /// From an impression's `ts` to its expiry. Floors are expiries too, so this never changes.
     expiry_offset: Time,
+    /// The part of the grace that is promised.
     grace: Time,
     skew: Time,
-    /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution.
+    /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution. What is
+    /// kept beyond the promised grace is archived, and only clicks look for it.
     pub held: Expiring<Packed, Held>,
     /// The id and the `ts` of each impression that was charged within the horizon. Version 2 lacks this.
     pub charges: Option<Once<Packed>>,
@@ -65,20 +68,28 @@ impl<V: Version> Join<V> {
         let [attribution, expiry_offset] = [limits.attribution, limits.initial_attribution]
             .map(|it| millis(it).min(Time::MAX / 2));
         let deadlines = state.timers_on("click deadlines", Side::Left);
-        let held = state.expiring_once("impressions", limits.attribution);
+        let mut held = state.expiring_once("impressions", limits.attribution);
+        if V::REMEMBERS {
+            held = state.archived(held, grace.promised());
+        }
+        let (old_floors, waiting) = (OldFloors::new(state), WaitingClicks::new(state));
+        let deadlines = match V::REMEMBERS {
+            true => state.aged_timers_on_demand("young clicks", deadlines),
+            false => state.aged_timers("young clicks", deadlines),
+        };
         Self {
             attribution,
             expiry_offset,
-            grace: millis(grace),
+            grace: millis(grace.promised()),
             skew: millis(skew).min(Time::MAX / 2),
             // Every impression goes in here, and `Packed` has its own tests of being read back.
             held: held.delayed_by(attribution - expiry_offset).without_read_back().on_demand(),
-            old_floors: OldFloors::new(state),
-            waiting: WaitingClicks::new(state),
-            deadlines: state.aged_timers("young clicks", deadlines),
+            old_floors,
+            waiting,
+            deadlines,
             releases: state.chores("unfinished releases"),
             room: limits.when_full.map(|it| RoomPolicy::new(it, limits.attribution, grace)),
-            charges: V::REMEMBERS.then(|| state.once("charges").without_read_back().on_demand()),
+            charges: V::REMEMBERS.then(|| state.archived_once("charges").without_read_back()),
         }
     }
 
@@ -131,13 +142,17 @@ impl<V: Version> Join<V> {
         } else if ts > self.latest_repeat() {
             return Novelty::New;
         }
-        let tolerance = (self.attribution + self.skew) as u64;
-        let charges = self.charges.as_mut();
+        let (tolerance, charges) = (self.tolerance(), self.charges.as_mut());
         match charges.map_or(Novelty::TooOld, |it| it.check_within(key, ts, tolerance)) {
             // Had it come before, it would still be held.
             Novelty::TooOld if ts > self.latest_dropped() => Novelty::New,
             novelty => novelty,
         }
+    }
+
+    /// Rule 1: how far an impression may be from one that was charged, and still count as charged.
+    fn tolerance(&self) -> u64 {
+        (self.attribution + self.skew) as u64
     }
 
     /// That of an impression with this `ts`.
@@ -146,10 +161,10 @@ impl<V: Version> Join<V> {
         ts + self.expiry_offset
     }
 
-    /// No impression that has been dropped had a later `ts`.
+    /// No impression that has been dropped or archived had a later `ts`.
     #[inline]
     fn latest_dropped(&self) -> Time {
-        self.held.floor().saturating_sub(self.expiry_offset)
+        self.held.floor().max(self.held.latest_archived()).saturating_sub(self.expiry_offset)
     }
 
     /// A later impression cannot repeat one that has been dropped, so it needs no lookup among the charges.
@@ -206,7 +221,7 @@ impl<V: Version> Join<V> {
         let (key, ts, reason) = (pack(id), out.time(), Some(Reason::NoImpression));
         let (birth, is_late) = (out.birth(), logged - ts > self.grace);
         let mut click = Waiting { click_id, ts, reason, birth, is_late, cause: None };
-        let found = self.held.get_held(&key);
+        let found = self.held.get_held(&key).or_else(|| self.find_archived(&key, ts));
         let is_found = found.is_some();
         match found.filter(|&(_, expiry)| self.click_times(expiry).contains(&ts)) {
             Some((held, _)) if held.charged => click.reason = Some(Reason::Duplicate),
@@ -222,6 +237,47 @@ impl<V: Version> Join<V> {
         }
         self.waiting.push(id, click);
         self.release(id, out);
+    }
+
+    /// The archived impression that matches a click with this `ts`, if there is one.
+    fn find_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held, Time)> {
+        let (mut held, expiry) = self.first_archived(key, ts)?;
+        // Rule 1: a repeat with another `ts` may have been charged since this was archived.
+        let (its_ts, tolerance) = (expiry - self.expiry_offset, self.tolerance());
+        let is_seen = |it: &mut Once<_>| it.check_within(key, its_ts, tolerance) == Novelty::Seen;
+        held.charged = held.charged || self.charges.as_mut().is_some_and(is_seen);
+        Some((held, expiry))
+    }
+
+    /// The first of those, which counts as charged if any is. One that is charged late is archived a second time.
+    fn first_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held, Time)> {
+        let mut all = self.held.get_archived(key, self.matching_expiries(ts)).into_iter();
+        let (first, expiry) = all.next()?;
+        Some((Held { charged: first.charged || all.any(|it| it.0.charged), ..first }, expiry))
+    }
+
+    /// Rule 1: the expiries of the impressions that match a click with this `ts`.
+    fn matching_expiries(&self, ts: Time) -> RangeInclusive<Time> {
+        self.expiry(ts) - self.attribution..=self.expiry(ts).saturating_add(self.skew)
+    }
+
+    #[cold]
+    fn prefetch_old_click(&mut self, key: &Packed, ts: Time) {
+        if self.held.get_held(key).is_none()
+            && self.held.prefetch_archived(key, self.matching_expiries(ts))
+            && let Some((Held { charged: false, .. }, expiry)) = self.first_archived(key, ts)
+        {
+            self.prefetch_charge(key, expiry - self.expiry_offset);
+        }
+    }
+
+    #[cold]
+    fn prefetch_charge(&mut self, key: &Packed, ts: Time) {
+        let tolerance = self.tolerance();
+        if let Some(charges) = &mut self.charges {
+            charges.prefetch(key);
+            charges.prefetch_archived(key, ts, tolerance);
+        }
     }
 
     /// Why a click that has just come matches nothing. `is_found` if an impression with its id is held.
@@ -313,18 +369,37 @@ impl<V: Version> Process for Join<V> {
 
     fn prefetch(&mut self, id: &Id, event: &Self::In) {
         let (key, latest_repeat) = (pack(id), self.latest_repeat());
-        let is_here = self.held.try_prefetch(&key);
+        let (is_here, are_clicks_here) = (self.held.try_prefetch(&key), self.waiting.prefetch(id));
         if let Some(charges) = &mut self.charges {
             if charges.floor() < NONE_FORGOTTEN {
                 self.held.prefetch_after(self.held.coming_floor());
             }
             charges.prefetch_if(&key, |ts| match event {
-                Either::Left(_) => ts <= latest_repeat || self.waiting.has_any(id),
+                Either::Left(_) => {
+                    ts <= latest_repeat || !are_clicks_here || self.waiting.has_any(id)
+                }
                 Either::Right(_) => {
                     is_here && self.held.get_held(&key).is_some_and(|it| !it.0.charged)
                 }
             });
         }
+    }
+
+    #[inline]
+    fn prefetch_archived(&mut self, id: &Id, event: &Self::In, ts: Time) {
+        match event {
+            Either::Left(_) if ts <= self.latest_repeat() => self.prefetch_charge(&pack(id), ts),
+            Either::Right(_)
+                if *self.matching_expiries(ts).start() <= self.held.latest_archived() =>
+            {
+                self.prefetch_old_click(&pack(id), ts);
+            }
+            Either::Left(_) | Either::Right(_) => {}
+        }
+    }
+
+    fn prefetch_timer(&mut self, id: &Id) {
+        self.waiting.prefetch(id);
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {

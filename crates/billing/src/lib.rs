@@ -8,7 +8,9 @@
 //! bids ────────┴─────────┴─► count ═══► sum ─────► spend            ═══► a shuffle by advertiser
 //! ```
 
+mod click_queues;
 mod events;
+mod grace;
 mod inputs;
 mod join;
 mod json;
@@ -28,6 +30,7 @@ use tagline_stream::schema::OutputFormat;
 use tagline_stream::{Definition, Job, Partitioner, Priority, Source, Stream};
 
 use events::{Bid, Budget, BulkEvent, Click, Impression};
+use grace::{DAY, Grace, HOUR};
 use join::{Join, Limits};
 use ledger::{Account, Charge, Cutoff, Entry};
 use outcomes::Unbilled;
@@ -47,7 +50,6 @@ pub const BILLING_2: Definition =
     Definition::new("billing", |job| _ = billing_with(job, |_| ())).version(2).wired_like(1);
 
 const MINUTE: Duration = Duration::from_secs(60);
-const DAY: Duration = Duration::from_secs(24 * 3600);
 /// What version 1 kept, and this one does not need.
 const DROPPED_STATES: [&str; 4] =
     ["notices", "suspected ids", "unnamed suspects", "watermarks at notices"];
@@ -90,17 +92,22 @@ fn define<V: Version, T: 'static>(
 ) -> Stream<T> {
     let attribution = job.duration("attribution", 10 * MINUTE);
     let initial_attribution = job.initial_duration("attribution", attribution);
-    let grace = job.duration("grace", 60 * MINUTE);
+    let grace = match V::REMEMBERS {
+        true => job.param("grace", Grace::Auto),
+        false => Grace::Exactly(job.duration("grace", HOUR)),
+    };
     let skew = job.duration("skew", Duration::from_secs(5));
     let lateness = job.duration("lateness", Duration::from_secs(5));
     let partitioner = job.param("partitioner", Partitioner::Murmur2);
     job.adjustable("attribution");
     job.adjustable("grace");
     job.adjustable("lateness");
-    job.grace(grace);
+    job.grace_between(grace.promised(), grace.most());
     let mut when_full = None;
     if V::REMEMBERS {
-        let horizon = job.duration("horizon", DAY.max(attribution.saturating_add(grace)));
+        job.former_default("grace", "1h", "charges");
+        let horizon =
+            job.duration("horizon", (7 * DAY).max(attribution.saturating_add(grace.most())));
         job.horizon(horizon);
         job.adjustable("horizon");
         when_full = Some(job.param("when-full", WhenFull::Refuse));

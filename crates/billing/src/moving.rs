@@ -2,7 +2,7 @@
 //! at a rescale that gives ids other own partitions.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Keys, Movable, Once, Out, Packed, Placement, Time};
+use tagline_stream::{Drained, Keys, Movable, Once, Out, Packed, Placement, Time};
 
 use crate::events::Id;
 use crate::join::{Held, Join, pack};
@@ -75,6 +75,18 @@ impl<V: Version> Movable for Join<V> {
 
     fn take_entry(&mut self, id: &Id) -> Option<V::Entry> {
         self.take_next(id).map(Into::into)
+    }
+
+    fn take_archived(&mut self) -> Drained<(Id, V::Entry)> {
+        let charges = self.charges.as_ref().map(Once::drain_archive).into_iter().flatten();
+        let charge = |(key, ts): (Packed, Time)| {
+            (key.text(), Entry::Charges { id: key.text(), times: vec![ts] }.into())
+        };
+        let impression = |(key, held, expiry): (Packed, Held, Time)| {
+            (key.text(), Entry::Impression { key, held, expiry }.into())
+        };
+        let impressions = self.held.drain_archive().map(move |it| it.map(impression));
+        Box::new(charges.map(move |it| it.map(charge)).chain(impressions))
     }
 
     fn take_entries_for_all(&mut self, partition: u32, placement: Placement) -> Vec<V::Entry> {

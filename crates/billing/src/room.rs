@@ -6,19 +6,24 @@ use std::time::Duration;
 
 use tagline_stream::{Shed, Shortage};
 
+use crate::grace::Grace;
+
 /// The order in which the join gives up its state.
 pub struct RoomPolicy {
     when_full: WhenFull,
     /// Rule 6: for how long an impression is held, and so a charge remembered at the least.
     promised: Duration,
+    /// Whether impressions and clicks are held for longer than that.
+    holds_more: bool,
 }
 
 impl RoomPolicy {
-    pub fn new(when_full: WhenFull, attribution: Duration, grace: Duration) -> Self {
-        Self { when_full, promised: attribution.saturating_add(grace) }
+    pub fn new(when_full: WhenFull, attribution: Duration, grace: Grace) -> Self {
+        let promised = attribution.saturating_add(grace.promised());
+        Self { when_full, promised, holds_more: grace == Grace::Auto }
     }
 
-    /// Forgets charges that are older than was promised. Only if there are none, producers are refused and the user
+    /// Gives up the impressions and clicks that are older than was promised, and then such charges. Only if there are none, producers are refused and the user
     /// has chosen so, it drops the oldest of all the state. Either raises the floors, so nothing is charged twice.
     pub fn give_up(
         &self,
@@ -26,7 +31,16 @@ impl RoomPolicy {
         charges: &mut dyn Shed,
         [impressions, clicks]: [&mut dyn Shed; 2],
     ) {
-        let has_forgotten = shortage.shed_beyond(self.promised, charges);
+        let mut shed_events = |age| {
+            self.holds_more
+                && shortage.shed_beyond(age, impressions) | shortage.shed_beyond(age, clicks)
+        };
+        // While age runs, there is always a little to give up. That must not spare the charges.
+        if shed_events(self.promised.saturating_add(self.promised / 8)) {
+            return;
+        }
+        let has_forgotten =
+            shed_events(self.promised) | shortage.shed_beyond(self.promised, charges);
         if !has_forgotten && shortage.is_full() && self.when_full == WhenFull::Shorten {
             shortage.shed_oldest(&mut [charges, impressions, clicks]);
         }

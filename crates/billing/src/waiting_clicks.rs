@@ -9,6 +9,7 @@ use std::ops::{Range, RangeInclusive};
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Birth, Keys, Queues, State, Table, Time};
 
+use crate::click_queues::ClickQueues;
 use crate::events::Id;
 use crate::outcomes::{Cause, Reason};
 use crate::version::Version;
@@ -136,7 +137,7 @@ impl Gap {
 
 /// Each impression's clicks whose `unbilled` row is not due, or is behind one that is not.
 pub struct WaitingClicks<V: Version> {
-    clicks: Queues<Id, V::Waiting>,
+    clicks: ClickQueues<V>,
     /// In order of their ends.
     duplicates: Queues<Id, Duplicates>,
     /// The end of the last [`Gap`] of each full node that has been searched in vain.
@@ -149,7 +150,7 @@ pub struct WaitingClicks<V: Version> {
 impl<V: Version> WaitingClicks<V> {
     pub fn new(state: &mut State<Id>) -> Self {
         Self {
-            clicks: state.queues("waiting clicks"),
+            clicks: ClickQueues::new(state),
             duplicates: state.queues("waiting duplicates"),
             gap_ends: state.table("earliest waiting clicks"),
             passed: V::REMEMBERS.then(|| state.table("passed waiting clicks")),
@@ -158,11 +159,17 @@ impl<V: Version> WaitingClicks<V> {
     }
 
     pub fn push(&mut self, id: &Id, click: Waiting) {
-        self.clicks.push(id, click.into());
+        self.clicks.push(id, click);
+    }
+
+    /// Announces that the id's clicks are about to be used, and says whether they can be at once.
+    #[inline]
+    pub fn prefetch(&mut self, id: &Id) -> bool {
+        self.clicks.prefetch(id)
     }
 
     pub fn ids(&self) -> Keys<Id> {
-        self.clicks.keys()
+        self.clicks.ids()
     }
 
     pub fn has_any(&mut self, id: &Id) -> bool {
@@ -175,8 +182,7 @@ impl<V: Version> WaitingClicks<V> {
 
     /// A click, with its reason so far.
     fn get(&mut self, id: &Id, number: u64) -> Waiting {
-        let stored = self.clicks.get(id, number).expect("a queue has no gaps").clone();
-        let mut click: Waiting = stored.into();
+        let mut click = self.clicks.get(id, number);
         if click.reason == Some(Reason::NoImpression) && self.is_duplicate(id, number, &click) {
             click.reason = Some(Reason::Duplicate);
         }
@@ -200,9 +206,8 @@ impl<V: Version> WaitingClicks<V> {
         if number + 1 < end {
             self.mark_duplicates(id, times, overdue);
         }
-        let mut stored = self.clicks.get_mut(id, number).expect("it was just found");
-        let click = Waiting { reason: None, ..stored.clone().into() };
-        *stored = click.clone().into();
+        let click = Waiting { reason: None, ..self.clicks.get(id, number) };
+        self.clicks.set(id, number, click.clone());
         Some(click)
     }
 
@@ -269,7 +274,7 @@ impl<V: Version> WaitingClicks<V> {
     pub fn pop_if(&mut self, id: &Id, test: impl FnOnce(&Waiting) -> bool) -> Option<Waiting> {
         let number = self.clicks.numbers(id).next()?;
         let mut click = Some(self.get(id, number)).filter(test)?;
-        self.clicks.pop_if(id, |_| true);
+        self.clicks.pop(id);
         click.cause = self.take_sighting(id, number, click.ts).or(click.cause);
         let end = number + 1;
         while self.duplicates.pop_if(id, |it| it.end <= end).is_some() {}

@@ -90,7 +90,7 @@ fn a_leap_beyond_the_grace_that_the_watermarks_followed_costs_no_later_charge() 
 /// A job after an outage of the log, with a click that has an impression and one that has none.
 /// Both are older than the grace.
 fn after_an_outage() -> Rehearsal {
-    let mut job = Rehearsal::new(BILLING);
+    let mut job = crate::placement::with_an_hours_grace();
     job.set_log_time(NOW + LEAP);
     job.set_clock_lead(LEAP_S, LEAP_S);
     click(&mut job, "new", NOW + LEAP);

@@ -14,7 +14,7 @@ struct Exchange(Rehearsal);
 
 impl Exchange {
     fn new() -> Self {
-        Self(Rehearsal::new(BILLING))
+        Self(crate::placement::with_an_hours_grace())
     }
 
     fn impression(&mut self, id: &str, cpc: u64, ts: i64) {

@@ -1,5 +1,6 @@
 //! Billing without a cluster. These tests are one program, so that they run side by side.
 
+mod archive;
 mod backlogs;
 mod charge_readers;
 mod clocks;

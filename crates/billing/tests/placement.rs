@@ -144,6 +144,13 @@ fn a_job_that_has_caught_up_has_settled_every_click_whose_grace_ended_while_it_w
     }
 }
 
+/// The job with one partition and a grace of an hour.
+pub fn with_an_hours_grace() -> Rehearsal {
+    let params = [("grace".into(), "1h".into())].into();
+    Rehearsal::with(BILLING, &JobSpec { partitions: Some(1), params, ..JobSpec::default() })
+        .unwrap()
+}
+
 pub fn partitioned_by(partitioner: Partitioner) -> RescaleSpec {
     RescaleSpec {
         partitioner: Some(("partitioner".into(), partitioner.to_string())),

@@ -1,10 +1,10 @@
-//! Ordinary producers, at default settings: no producer's time settles another's events.
+//! Ordinary producers, with a grace of an hour: no producer's time settles another's events.
 
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use tagline_billing::BILLING;
-use tagline_stream::{JobSpec, Rehearsal};
+use tagline_stream::Rehearsal;
 
 const SECOND: i64 = 1_000;
 const MINUTE: i64 = 60 * SECOND;
@@ -19,8 +19,7 @@ struct Site {
 
 impl Site {
     fn new() -> Self {
-        let spec = JobSpec { partitions: Some(1), ..JobSpec::default() };
-        let mut site = Self { job: Rehearsal::with(BILLING, &spec).unwrap(), now: START };
+        let mut site = Self { job: crate::placement::with_an_hours_grace(), now: START };
         site.wait(SECOND);
         site
     }

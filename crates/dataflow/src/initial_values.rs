@@ -9,6 +9,7 @@ use std::time::Duration;
 use tagline_metadata::Release;
 use tagline_state::Time;
 
+use crate::graph::Graph;
 use crate::watermark::millis;
 
 const PREFIX: &str = "initial-";
@@ -64,4 +65,11 @@ pub(crate) fn to_keep(now: &Release, next: &Release) -> Params {
         Some((gap_parameter(subject), first.to_string()))
     });
     params.chain(gaps).collect()
+}
+
+/// The [former defaults](crate::Job::former_default) that a job keeps, if it has the release `now`.
+pub(crate) fn former_defaults(now: &Release, next: &Graph) -> Params {
+    let is_kept = |[state, ..]: &&[String; 3]| !now.shape.contains_key(&format!("state {state:?}"));
+    let kept = next.former_defaults.iter().filter(is_kept);
+    kept.map(|[_, name, value]| (name.clone(), value.clone())).collect()
 }

@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 pub struct Reach {
     /// For how long it is to hold an entry: the grace, and the entry's own lifetime.
     pub promised_ms: u64,
-    /// The job's grace.
+    /// The grace that the job promises.
     pub grace_ms: u64,
     /// It has dropped nothing that was logged within this time. That is less than promised while the job is
-    /// young, and after it has dropped state early.
+    /// young, and after it has dropped state early. It is more if the job promises only a part of its grace.
     pub held_ms: u64,
     /// The same for what it remembers for the job's horizon, if anything.
     pub remembered_ms: Option<u64>,

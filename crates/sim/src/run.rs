@@ -50,6 +50,8 @@ pub enum Subject {
     Rescale,
     /// A job whose rescales also change its partitioner and add partitions, so that its state moves.
     Repartition,
+    /// A job whose old state goes to archives. Some seeds grow, rescale, or are restored from backups.
+    Archive,
     /// A job with windows over another job's windows. In some seeds either is rescaled, or the first moves.
     Chain,
     /// Idempotent producers, on shards that soon forget them.
@@ -126,6 +128,7 @@ impl SeededRun {
                     | Subject::Releases
                     | Subject::Rescale
                     | Subject::Repartition
+                    | Subject::Archive
                     | Subject::Chain
                     | Subject::Forwarding
                     | Subject::Grace
@@ -187,6 +190,7 @@ impl SeededRun {
             | Subject::Releases
             | Subject::Rescale
             | Subject::Repartition
+            | Subject::Archive
             | Subject::Chain
             | Subject::Grace
             | Subject::Forwarding => jobs::play(&mut world, self.subject),

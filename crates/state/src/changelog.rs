@@ -58,6 +58,8 @@ pub struct Fetch {
     pub logged_as: usize,
     /// The earlier task's changelog that has the span, unless the task's own does.
     pub ancestor: Option<Tag>,
+    /// Whether it is one page of an archive instead. `ancestor` is then that archive's tag.
+    pub is_page: bool,
 }
 
 impl Fetch {
@@ -422,8 +424,13 @@ impl Changelog {
     /// The next thing that a store wants read.
     pub fn poll_fetch(&self) -> Option<Fetch> {
         let of = |&store: &usize| {
-            let (span, logged_as) = (self.arena(store).poll_fetch()?, self.logged_number(store));
-            Some(Fetch { store, span, logged_as, ancestor: None })
+            let mut arena = self.arena(store);
+            let (span, ancestor) = arena.poll_fetch().map(|span| (span, None)).or_else(|| {
+                let (tag, stamp) = arena.poll_page_fetch()?;
+                Some((Span { from: stamp, through: stamp }, Some(tag)))
+            })?;
+            let (logged_as, is_page) = (self.logged_number(store), ancestor.is_some());
+            Some(Fetch { store, span, logged_as, ancestor, is_page })
         };
         self.arenas.iter().find_map(of)
     }
@@ -438,6 +445,12 @@ impl Changelog {
             })?;
         }
         self.arena(fetch.store).supply(fetch.span, &deltas)
+    }
+
+    /// The same for a page, which is missing if it has been trimmed.
+    pub fn supply_page(&self, fetch: Fetch, page: Option<&[u8]>) -> bool {
+        let tag = fetch.ancestor.expect("a page has a tag");
+        self.arena(fetch.store).supply_page((tag, fetch.span.from), page)
     }
 
     pub fn resume(&mut self) {

@@ -4,9 +4,10 @@
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use super::block_store::{BlockStore, Entry};
+use super::block_store::{BlockStore, Drained, Entry, drain};
 use super::keys::keys_of;
 use super::{Floor, Moment, Shed, ShedScope, View};
 use crate::borrowed_key::Lookup;
@@ -152,7 +153,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.arena.borrow_mut().raise_floor(floor);
     }
 
-    /// Visits every entry that expires after `time`, and some others. No entry that it does not visit, or that has been
+    /// Visits every entry that expires after `time`, and some others, but none in its archive. No entry that it does not visit, or that has been
     /// let go, has an expiry above the result.
     ///
     /// It reads no block whose entries all expire by then. [Announce it](Expiring::prefetch_after) if the map is on demand.
@@ -160,7 +161,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
         let others = self.arena.borrow_mut().visit_blocks_after(time, |entry| {
             visit(recall(entry.key), self.codec.recall(entry.form, entry.value), entry.expiry);
         });
-        others.max(self.floor())
+        others.max(self.floor()).max(self.latest_archived())
     }
 
     /// As [`Expiring::prefetch`], for a call of [`Expiring::visit_after`].
@@ -214,7 +215,63 @@ impl<K: Data, V: Data> Expiring<K, V> {
     /// Removes the key before its time.
     pub fn remove(&mut self, key: &K) {
         self.encode_key(key);
-        self.arena.borrow_mut().write(Entry::removal(&self.key));
+        let mut arena = self.arena.borrow_mut();
+        arena.write(Entry::removal(&self.key));
+        arena.note_removal();
+    }
+
+    /// Its store, for `State::archive`.
+    #[doc(hidden)]
+    pub fn arena(&self) -> Rc<RefCell<BlockStore>> {
+        self.arena.clone()
+    }
+
+    /// No entry that is in its archive expires after this. That is `Time::MIN` if there is none.
+    #[inline]
+    pub fn latest_archived(&self) -> Time {
+        self.arena.borrow().latest_archived()
+    }
+
+    /// Announces a call of [`Expiring::get_archived`], and says whether that can be made at once. Call it only from
+    /// `Process::prefetch_archived`.
+    #[inline]
+    pub fn prefetch_archived<Q>(&mut self, key: &Q, expiries: RangeInclusive<Time>) -> bool
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        *expiries.start() > self.latest_archived() || {
+            self.encode_key(key);
+            self.arena.borrow_mut().prefetch_archived(&self.key, expiries)
+        }
+    }
+
+    /// The key's values that have gone to the archive, have one of these expiries and are still held. Each is given
+    /// with its expiry, and they are in the order in which they were written.
+    ///
+    /// Values that were replaced may be among them. The map itself may have a newer one, so ask that first.
+    #[inline]
+    pub fn get_archived<Q>(&mut self, key: &Q, expiries: RangeInclusive<Time>) -> Vec<(V, Time)>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        if *expiries.start() > self.latest_archived() {
+            return Vec::new();
+        }
+        self.encode_key(key);
+        let mut found = Vec::new();
+        self.arena.borrow_mut().visit_archived(&self.key, expiries, |entry| {
+            found.push((entry.born, (self.codec.recall(entry.form, entry.value), entry.expiry)));
+        });
+        found.sort_by_key(|it| it.0);
+        found.into_iter().map(|it| it.1).collect()
+    }
+
+    /// Takes each key, value and expiry out of its archive, for `Movable::take_archived`.
+    pub fn drain_archive(&self) -> Drained<(K, V, Time)> {
+        let codec = self.codec.clone();
+        drain(self.arena.clone(), move |it| {
+            (recall(it.key), codec.recall(it.form, it.value), it.expiry)
+        })
     }
 }
 

@@ -2,13 +2,13 @@
 //!
 //! The stores are those of [`Queues`], but entries go straight to their overflows, with an expiry. So they
 //! need no timers, and leave memory while they are held only for the grace. Lists of format 18 are
-//! ordinary queues in the same stores.
+//! ordinary queues in the same stores. Under a long grace they go on to archives, so each call names the list's expiry.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
-use super::{ExpireBy, Grace, Moment};
+use super::{BlockStore, ExpireBy, Grace, Moment};
 use crate::encoding::{Data, Time};
 use crate::expiring::Expiring;
 use crate::progress::ProgressCounter;
@@ -42,23 +42,44 @@ impl<K: Data + Clone, V: Data> ExpiringLists<K, V> {
         }
     }
 
+    /// Its two stores, which may be given archives.
+    pub fn arenas(&self) -> [Rc<RefCell<BlockStore>>; 2] {
+        [self.spans.arena(), self.items.arena()]
+    }
+
+    /// Nothing that expires after this is in an archive.
+    #[inline]
+    pub fn latest_archived(&self) -> Time {
+        self.spans.latest_archived().max(self.items.latest_archived())
+    }
+
     /// Adds an item. All items of a key must have the same expiry.
     pub fn push(&mut self, key: &K, item: &V, expiry: Time) {
-        let Range { start, end } = self.queues.numbers(key);
+        let Range { start, end } = self.numbers(key, expiry);
         self.items.insert(&(key.clone(), end), item, expiry);
         self.queues.spans.remove_decoded(key);
         self.spans.insert(key, &(start..end + 1), expiry);
     }
 
     /// The numbers of the key's items.
-    pub fn numbers(&mut self, key: &K) -> Range<u64> {
-        self.queues.numbers(key)
+    #[inline]
+    pub fn numbers(&mut self, key: &K, expiry: Time) -> Range<u64> {
+        match self.queues.numbers(key) {
+            numbers if !numbers.is_empty() => numbers,
+            _ => self.spans.get_archived(key, expiry..=expiry).pop().map_or(0..0, |it| it.0),
+        }
     }
 
-    /// Visits those of the key's items in order. The oldest may have been let go before the rest.
-    pub fn for_each(&mut self, key: &K, numbers: Range<u64>, mut visit: impl FnMut(&V)) {
-        for number in numbers {
-            self.queues.get(key, number).iter().for_each(|item| visit(item));
+    /// Visits one of the key's items, if it is still held. The oldest may have been let go before the rest.
+    #[inline]
+    pub fn visit(&mut self, (key, number): (&K, u64), expiry: Time, visit: impl FnOnce(&V)) {
+        if let Some(item) = self.queues.get(key, number) {
+            visit(&item);
+        } else if expiry <= self.items.latest_archived()
+            && let Some((item, _)) =
+                self.items.get_archived(&(key.clone(), number), expiry..=expiry).pop()
+        {
+            visit(&item);
         }
     }
 
@@ -80,23 +101,31 @@ impl<K: Data + Clone, V: Data> ExpiringLists<K, V> {
     }
 
     /// Announces a [push](ExpiringLists::push).
-    pub fn prefetch_push(&mut self, key: &K) {
-        if self.queues.spans.is_ready_for(key) {
-            self.items.prefetch(&(key.clone(), self.queues.numbers(key).end));
+    pub fn prefetch_push(&mut self, key: &K, expiry: Time) {
+        if self.prefetch_numbers(key, expiry) {
+            let end = self.numbers(key, expiry).end;
+            self.items.prefetch(&(key.clone(), end));
         }
     }
 
     /// Announces a call of [`ExpiringLists::numbers`], and says whether that can be made now.
-    pub fn prefetch_numbers(&mut self, key: &K) -> bool {
-        self.queues.spans.is_ready_for(key)
+    pub fn prefetch_numbers(&mut self, key: &K, expiry: Time) -> bool {
+        self.queues.spans.try_prefetch(key)
+            && (expiry > self.spans.latest_archived()
+                || !self.queues.numbers(key).is_empty()
+                || self.spans.prefetch_archived(key, expiry..=expiry))
     }
 
-    /// The same for a [visit](ExpiringLists::for_each).
-    pub fn prefetch_items(&mut self, key: &K, numbers: Range<u64>) -> bool {
-        let is_missing = |&number: &u64| {
+    /// The same for [visits](ExpiringLists::visit).
+    pub fn prefetch_items(&mut self, key: &K, expiry: Time, numbers: Range<u64>) -> bool {
+        let is_here = |number: u64| {
             ProgressCounter::beat();
-            !self.queues.items.is_ready_for(&(key.clone(), number))
+            let key = (key.clone(), number);
+            self.queues.items.try_prefetch(&key)
+                && (expiry > self.items.latest_archived()
+                    || self.queues.items.get(&key).is_some()
+                    || self.items.prefetch_archived(&key, expiry..=expiry))
         };
-        numbers.filter(is_missing).count() == 0
+        numbers.map(is_here).filter(|&it| !it).count() == 0
     }
 }

@@ -54,7 +54,7 @@ use encoding::DecodeError;
 use schema::codec::Codec;
 
 pub use age::{Age, Grace, Moment};
-pub use block_store::{Backlog, BlockStore, ExpireBy};
+pub use block_store::{ArchiveStep, Backlog, BlockStore, Drained, ExpireBy, Page};
 pub use borrowed_key::Lookup;
 pub use cache::CacheFile;
 pub use cache::UnnamedFile;

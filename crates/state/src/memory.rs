@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::cache::{Cache, CacheFile};
+use crate::encoding::Time;
 
 /// What blocks of state may take in one process, and what they do take. Its threads share it.
 pub struct Budget {
@@ -64,15 +65,27 @@ pub struct Sizes {
     pub decoded_bytes: u64,
     /// At most 32. With fewer, keys collide often.
     pub fingerprint_bits: u32,
+    /// A store that has an archive adds a segment to it about this often.
+    pub archive_period_ms: Time,
 }
 
 impl Sizes {
     /// What real workers use.
-    pub const USUAL: Self =
-        Self { block_bytes: 4096, index_blocks: 64, decoded_bytes: 4 << 20, fingerprint_bits: 32 };
+    pub const USUAL: Self = Self {
+        block_bytes: 4096,
+        index_blocks: 64,
+        decoded_bytes: 4 << 20,
+        fingerprint_bits: 32,
+        archive_period_ms: 240_000,
+    };
     /// So small that a short test or simulation takes every path.
-    pub const TINY: Self =
-        Self { block_bytes: 128, index_blocks: 2, decoded_bytes: 100, fingerprint_bits: 7 };
+    pub const TINY: Self = Self {
+        block_bytes: 128,
+        index_blocks: 2,
+        decoded_bytes: 100,
+        fingerprint_bits: 7,
+        archive_period_ms: 2_000,
+    };
 
     /// A changelog this short is not worth shortening.
     pub(crate) fn slack_bytes(&self) -> u64 {

@@ -3,8 +3,13 @@
 //! No store can remember for ever, and a key that has been forgotten looks like a new one. So forgetting an
 //! event raises a [floor](crate::floor) to its time, and an unknown event at or below the floor is *too old to tell*.
 
+use std::cell::RefCell;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
+
+use crate::block_store::{BlockStore, Drained};
 use crate::borrowed_key::Lookup;
-use crate::encoding::{Data, Time};
+use crate::encoding::{Data, Time, recall};
 use crate::expiring::Expiring;
 use crate::keys::Keys;
 use crate::shed::{Shed, ShedScope};
@@ -23,7 +28,8 @@ pub enum Novelty {
 /// The events that a process has taken, each a key and an event time. Made by `State::once`.
 ///
 /// Each is remembered for the job's horizon after it was inserted, and until the watermark has passed it. Once
-/// the watermark has, it takes about three bytes of memory, and the rest is on disk.
+/// the watermark has, it takes about three bytes of memory, and the rest is on disk. In one from
+/// `State::archived_once`, it takes none after a few minutes.
 pub struct Once<K> {
     /// A key's latest time is its expiry, and the value has its other times.
     times: Expiring<K, Vec<Time>>,
@@ -63,6 +69,24 @@ impl<K: Data> Once<K> {
         }
     }
 
+    /// Has its archive find each of a key's times. For `State::archived_once`.
+    #[doc(hidden)]
+    pub fn archived_by(self, add_archive: impl FnOnce(Rc<RefCell<BlockStore>>)) -> Self {
+        add_archive(self.times.arena());
+        self.times.arena().borrow_mut().archive_under(|value| recall(value));
+        self.on_demand()
+    }
+
+    /// Announces a check of this key, time and tolerance, if the store has an archive. Call it only from
+    /// `Process::prefetch_archived`.
+    #[inline]
+    pub fn prefetch_archived<Q>(&mut self, key: &Q, time: Time, tolerance: u64)
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.times.prefetch_archived(key, around(time, tolerance));
+    }
+
     /// Whether the key has been inserted with this time.
     pub fn check<Q: Lookup<K> + ?Sized>(&mut self, key: &Q, time: Time) -> Novelty {
         self.check_within(key, time, 0)
@@ -73,7 +97,9 @@ impl<K: Data> Once<K> {
     where
         Q: Lookup<K> + ?Sized,
     {
-        if self.times_of(key).any(|it| it.abs_diff(time) <= tolerance) {
+        if self.times_of(key).any(|it| it.abs_diff(time) <= tolerance)
+            || !self.times.get_archived(key, around(time, tolerance)).is_empty()
+        {
             Novelty::Seen
         } else if time <= self.floor() {
             Novelty::TooOld
@@ -122,6 +148,11 @@ impl<K: Data> Once<K> {
         times
     }
 
+    /// Takes each key and time out of its archive, for `Movable::take_archived`.
+    pub fn drain_archive(&self) -> Drained<(K, Time)> {
+        Box::new(self.times.drain_archive().map(|it| it.map(|(key, _, time)| (key, time))))
+    }
+
     fn times_of<Q>(&mut self, key: &Q) -> impl Iterator<Item = Time> + use<K, Q>
     where
         Q: Lookup<K> + ?Sized,
@@ -129,6 +160,10 @@ impl<K: Data> Once<K> {
         let entry = self.times.get_held(key);
         entry.into_iter().flat_map(|(others, latest)| others.into_iter().chain([latest]))
     }
+}
+
+fn around(time: Time, tolerance: u64) -> RangeInclusive<Time> {
+    time.saturating_sub_unsigned(tolerance)..=time.saturating_add_unsigned(tolerance)
 }
 
 impl<K> Shed for Once<K> {

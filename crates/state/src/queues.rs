@@ -30,6 +30,12 @@ impl<K: Data + Clone, V: Data> Queues<K, V> {
         Self { spans: Table::new(), items: Table::new() }
     }
 
+    /// Has its items be [seldom read](Table::seldom_read). Each must then be announced before it is read or taken.
+    #[doc(hidden)]
+    pub fn keep_items_on_demand(&mut self) {
+        self.items = self.items.share().seldom_read();
+    }
+
     /// Shows each item under its queue's key, in order.
     pub fn view(&self) -> View {
         let items = self.items.share();
@@ -45,7 +51,7 @@ impl<K: Data + Clone, V: Data> Queues<K, V> {
     /// Adds an item at the back of the key's queue.
     pub fn push(&mut self, key: &K, item: V) {
         let mut span = self.spans.entry(key);
-        self.items.insert(&(key.clone(), span.end), item);
+        self.items.insert_new(&(key.clone(), span.end), item);
         span.end += 1;
     }
 

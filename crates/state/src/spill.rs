@@ -13,6 +13,9 @@ use super::block_store::{BlockStore, Entry};
 use super::slots::Slots;
 use crate::encoding::Data;
 
+/// A table that is seldom read keeps one such part of the usual bytes of decoded values.
+const SELDOM_READ_SHARE: u64 = 64;
+
 /// Moves one entry of a table to its overflow, if the table is too large. Says whether it did.
 pub type Evictor = Box<dyn FnMut(Evict) -> bool>;
 
@@ -32,7 +35,8 @@ pub(super) fn evictor<V: Data>(
     let (mut value, mut kept) = (Vec::new(), usize::MAX);
     Box::new(move |evict| {
         let (mut slots, mut arena) = (slots.borrow_mut(), arena.borrow_mut());
-        if slots.live_bytes() <= arena.sizes().decoded_bytes {
+        let share = if arena.is_seldom_read { SELDOM_READ_SHARE } else { 1 };
+        if slots.live_bytes() <= arena.sizes().decoded_bytes / share {
             kept = usize::MAX;
             return false;
         }

@@ -60,7 +60,7 @@ impl<K: Data, V: Data> Table<K, V> {
         table
     }
 
-    /// Adds a key of the engine's own that it has never had.
+    /// Adds a key of the engine's own that it does not have.
     #[doc(hidden)]
     pub fn insert_new(&mut self, key: &K, value: V) -> Hint {
         self.encode(key);
@@ -160,19 +160,35 @@ impl<K: Data, V: Data> Table<K, V> {
         self
     }
 
+    /// The same for a table whose entries are seldom used again soon. It keeps only a sixty-fourth as much as decoded
+    /// values, which take several times the memory and which a takeover replays.
+    pub fn seldom_read(self) -> Self {
+        self.overflow.iter().for_each(|arena| arena.borrow_mut().is_seldom_read = true);
+        self.on_demand()
+    }
+
     /// Announces that the key is about to be used. Call it only from
     /// `Process::prefetch`.
     pub fn prefetch<Q>(&mut self, key: &Q)
     where
         Q: Lookup<K> + ?Sized,
     {
-        self.is_ready_for(key);
+        self.try_prefetch(key);
     }
 
-    /// Announces the key, and says whether it can be used now.
-    pub(super) fn is_ready_for(&mut self, key: &(impl Lookup<K> + ?Sized)) -> bool {
-        self.find_decoded(key).is_some()
-            || self.overflow.iter().all(|arena| arena.borrow_mut().prefetch(&self.key))
+    /// The same, and says whether the key can be used at once.
+    #[inline]
+    pub fn try_prefetch<Q>(&mut self, key: &Q) -> bool
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        if self.overflow.iter().all(|arena| RefCell::borrow(arena).is_empty()) {
+            return true;
+        }
+        // Once a decoded key is removed, it is looked for in the overflow, where another may have its fingerprint.
+        let is_decoded = self.find_decoded(key).is_some();
+        let mut arena = self.overflow.as_ref().expect("it has entries there").borrow_mut();
+        is_decoded && arena.is_all_here() || arena.prefetch(&self.key)
     }
 
     /// Its overflow. The table also reads entries that are put there with an expiry, while they are held.

@@ -1,7 +1,7 @@
 //! What one event costs a job's real tasks, on one thread and without a log or sockets.
 //!
 //! ```text
-//! cargo run --release --example event_cost -- JOB EVENTS_PER_TURN [PARTITIONS] [SECONDS]
+//! cargo run --release --example event_cost -- JOB EVENTS_PER_TURN [PARTITIONS] [SECONDS] [PARAMETER=VALUE...]
 //! valgrind --tool=callgrind --toggle-collect='*Thread::run' target/release/examples/event_cost billing 100 4 10
 //! ```
 //!
@@ -31,8 +31,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The time between two events of one partition.
 const EVENT_PERIOD: Duration = Duration::from_micros(100);
-const USAGE: &str =
-    "usage: event_cost billing|visits|unpaid-orders EVENTS_PER_TURN [PARTITIONS] [SECONDS]";
+const USAGE: &str = "usage: event_cost billing|visits|unpaid-orders EVENTS_PER_TURN [PARTITIONS] [SECONDS] [PARAMETER=VALUE...]";
 
 fn cpu_time() -> Duration {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).expect("Linux has this clock").into()
@@ -56,6 +55,8 @@ fn main() -> Result<(), &'static str> {
             "unpaid-orders" => (unpaid_orders::UNPAID_ORDERS, &[("deadline", "3s")], load::orders),
             _ => return Err(USAGE),
         };
+    let given = arguments.iter().skip(4).map(|it| it.split_once('=').ok_or(USAGE));
+    let params = [params, &given.collect::<Result<Vec<_>, _>>()?].concat();
     let spec = JobSpec {
         partitions: Some(partitions),
         tasks: Some(2 * partitions),

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 use tagline_stream::{Definition, Job, JobSpec, Partitioner, Rehearsal, Scheduler, Sink, Time};
 
 use crate::events::{BulkEvent, Click, Id, Impression};
+use crate::grace::Grace;
 use crate::join::{Join, Limits};
 use crate::version::Version3;
 
@@ -29,7 +30,7 @@ fn join<const CHECKS: bool>(job: &mut Job) {
         when_full: None,
         attribution: MINUTE,
         initial_attribution: MINUTE,
-        grace: MINUTE,
+        grace: Grace::Exactly(MINUTE),
         skew: Duration::ZERO,
     };
     let (charges, unbilled) =

@@ -2,6 +2,7 @@
 //!
 //! Traffic comes in rounds. A round is shorter than the grace, so all of its events meet, in whatever order and
 //! partitions they come. Between two rounds every hold ends. What is left is what the job remembers.
+//! Under `grace=auto` a round takes 18 hours of age, so most of its events meet in the archive.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,7 +25,30 @@ const ATTRIBUTION_MS: i64 = 20_000;
 const PAUSE_MS: i64 = 2 * MINUTE_MS;
 const ROUNDS: usize = 14;
 /// A charge is forgotten in the fifth round after its own at the earliest.
-const SHORT_HORIZON: (&str, usize) = ("9m", 5);
+const SHORT_HORIZON_ROUNDS: usize = 5;
+
+/// The job's grace, and the ages and horizons that go with it.
+#[derive(Clone, Copy, PartialEq)]
+struct Pace {
+    grace: &'static str,
+    /// A round has up to six of these.
+    step: Duration,
+    pause: Duration,
+    horizons: [&'static str; 2],
+}
+
+const QUICK: Pace = Pace {
+    grace: "10s",
+    step: Duration::from_secs(1),
+    pause: Duration::from_millis(PAUSE_MS as u64),
+    horizons: ["9m", "1day"],
+};
+const SLOW: Pace = Pace {
+    grace: "auto",
+    step: Duration::from_hours(3),
+    pause: Duration::from_hours(27),
+    horizons: ["9days", "60days"],
+};
 
 /// An impression, and what has become of it.
 #[derive(Clone, Copy)]
@@ -54,6 +78,8 @@ struct Model {
     latest_shown: i64,
     /// Whether a task may run version 2 in this round.
     is_old_version: bool,
+    /// Whether a click may come when its impression is archived.
+    has_archive: bool,
 }
 
 impl Model {
@@ -77,7 +103,11 @@ impl Model {
                 if copies.clicks > 0 && !std::mem::replace(&mut ad.is_charged, true) {
                     rows.push("charged");
                 }
-                ("unbilled duplicate", unmatched("unbilled no_impression outside_attribution"))
+                let late_row = match self.has_archive {
+                    true => "unbilled no_impression",
+                    false => unmatched("unbilled no_impression outside_attribution"),
+                };
+                ("unbilled duplicate", late_row)
             }
             0 if ad.was_shown => ("unbilled no_impression expired", "unbilled no_impression"),
             0 if ad.ts - ATTRIBUTION_MS > self.latest_shown => {
@@ -182,7 +212,7 @@ fn send_round(
     cluster: &mut Scheduler,
     rng: &mut SmallRng,
     events: &[(&str, Value)],
-    shortage: Option<Fullness>,
+    (step, shortage): (Duration, Option<Fullness>),
 ) {
     let rescale_at = rng.random_range(0..3 * events.len().max(1));
     for (at, (stream, event)) in events.iter().enumerate() {
@@ -193,10 +223,11 @@ fn send_round(
         let placer = pick(rng, &Partitioner::ALL);
         send(job, stream, placer.partition(key.as_bytes(), job.partitions(stream)), event);
         if at % (events.len() / 6 + 1) == 0 {
-            job.pass_age(Duration::from_secs(1));
+            job.pass_age(step);
+            cluster.run(if step > QUICK.step { rng.random_range(0..3_000) } else { 0 });
         }
         if let Some(fullness) = shortage.filter(|_| rng.random_ratio(1, 20)) {
-            job.announce_shortage(fullness);
+            cluster.job().announce_shortage(fullness);
         }
         cluster.run(rng.random_range(0..30));
     }
@@ -209,11 +240,11 @@ fn send_round(
 }
 
 /// Lets every hold end, and gives the rows of the round.
-fn pause(cluster: &mut Scheduler, logged: i64) -> Rows<String> {
+fn pause(cluster: &mut Scheduler, pace: Pace, logged: i64) -> Rows<String> {
     let job = cluster.drained();
     heartbeats(job, logged);
     job.run();
-    job.pass_age(Duration::from_millis(PAUSE_MS as u64));
+    job.pass_age(pace.pause);
     job.run();
     take_rows(job)
 }
@@ -223,7 +254,7 @@ fn resend_all_to_full_disks(
     cluster: &mut Scheduler,
     rng: &mut SmallRng,
     model: &mut Model,
-    mut logged: i64,
+    (pace, mut logged): (Pace, i64),
 ) {
     cluster.drained().upgrade_with(BILLING, &[("when-full", "shorten")]).unwrap();
     let new = Ad { ts: logged, is_ahead: false, was_shown: false, is_charged: false };
@@ -235,9 +266,9 @@ fn resend_all_to_full_disks(
         });
         let mut events = Vec::from_iter(pairs);
         events.shuffle(rng);
-        send_round(cluster, rng, &events, Some(Fullness::Full));
+        send_round(cluster, rng, &events, (pace.step, Some(Fullness::Full)));
         logged += 15 * MINUTE_MS;
-        let rows = pause(cluster, logged);
+        let rows = pause(cluster, pace, logged);
         for (id, ad) in model.ads.iter_mut().enumerate() {
             let [row] = &rows[&id][..] else { panic!("ad {id} got {:?}", rows[&id]) };
             let was_charged = row == "charged" && std::mem::replace(&mut ad.is_charged, true);
@@ -246,14 +277,16 @@ fn resend_all_to_full_disks(
     }
 }
 
-fn play(seed: u64) {
+fn play(seed: u64, pace: Pace) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let upgrade_round = pick(rng, &[None, None, Some(1), Some(4)]);
     // A floor that wrong clocks have lifted refuses all that follows, so only a job that forgets nothing gets those.
     let [has_short_horizon, lacks_room, has_clock_steps] = [0, 1, 2].map(|it| seed % 3 == it);
-    let horizon = [("horizon", if has_short_horizon { SHORT_HORIZON.0 } else { "1day" })];
+    let params =
+        [("horizon", pace.horizons[usize::from(!has_short_horizon)]), ("grace", pace.grace)];
     let (mut cluster, mut model) = (start(rng, upgrade_round.is_some()), Model::default());
     let (mut log_times, mut logged, mut lead) = (Vec::new(), START, 0);
+    let mut most_archived = 0;
     for round in 0..ROUNDS {
         model.is_old_version = Some(round) <= upgrade_round;
         if !model.is_old_version && has_clock_steps && rng.random_ratio(1, 4) {
@@ -264,7 +297,9 @@ fn play(seed: u64) {
         logged = logged.max(now);
         log_times.push(logged);
         cluster.job().set_log_time(logged);
-        if let Some(forgotten) = round.checked_sub(SHORT_HORIZON.1).filter(|_| has_short_horizon) {
+        if let Some(forgotten) =
+            round.checked_sub(SHORT_HORIZON_ROUNDS).filter(|_| has_short_horizon)
+        {
             model.floor = model.floor.max(log_times[forgotten]);
         }
         let shortage = pick(rng, &[None, None, Some(Fullness::NearlyFull), Some(Fullness::Full)]);
@@ -272,20 +307,25 @@ fn play(seed: u64) {
         if shortage.is_some() {
             model.floor = model.floor.max(log_times[round - 1]);
         }
+        model.has_archive = pace == SLOW && round > upgrade_round.unwrap_or(0);
         let (events, due) = plan_round(&mut model, rng, [now, logged]);
         let (first, rest) = events.split_at(events.len() / 2);
         if round == upgrade_round.unwrap_or(0) {
             first.iter().for_each(|(stream, event)| send(cluster.job(), stream, 0, event));
             cluster.run(rng.random_range(0..2_000));
             cluster.job().raise_format();
-            cluster.roll_out(|job| job.upgrade_with(BILLING, &horizon)).unwrap();
-            send_round(&mut cluster, rng, rest, None);
+            cluster.roll_out(|job| job.upgrade_with(BILLING, &params)).unwrap();
+            send_round(&mut cluster, rng, rest, (QUICK.step, None));
         } else {
-            send_round(&mut cluster, rng, &events, shortage);
+            // A shortage leaves only an hour of the grace.
+            let step = if model.has_archive && shortage.is_none() { pace.step } else { QUICK.step };
+            send_round(&mut cluster, rng, &events, (step, shortage));
         }
+        most_archived = most_archived.max(cluster.job().archive_bytes());
 
         logged = logged.max(now + PAUSE_MS);
-        let mut rows = pause(&mut cluster, logged);
+        let is_upgraded = round >= upgrade_round.unwrap_or(0);
+        let mut rows = pause(&mut cluster, if is_upgraded { pace } else { QUICK }, logged);
         for (id, due) in due {
             let rows = rows.remove(&id).unwrap_or_default();
             let is_right = rows.len() == due.len()
@@ -295,14 +335,26 @@ fn play(seed: u64) {
         assert!(rows.is_empty(), "in round {round}, these rows have no clicks: {rows:?}");
         model.end_round(log_times[round]);
     }
-    assert!(model.ads.iter().filter(|it| it.is_charged).count() > 100);
+    assert!(model.ads.iter().filter(|it| it.is_charged).count() > 100 && most_archived > 0);
     if lacks_room {
-        resend_all_to_full_disks(&mut cluster, rng, &mut model, logged);
+        resend_all_to_full_disks(&mut cluster, rng, &mut model, (pace, logged));
     }
 }
 
 #[test]
 fn stalled_and_resent_events_are_billed_as_the_model_says_through_crashes_rescales_and_the_upgrade()
 {
-    play_side_by_side(0..18, play);
+    play_side_by_side(0..18, |seed| play(seed, QUICK));
+}
+
+#[test]
+fn so_are_they_when_hours_pass_between_the_events_of_a_pair() {
+    play_side_by_side(18..30, |seed| play(seed, SLOW));
+}
+
+#[test]
+fn many() {
+    let first: u64 = std::env::var("FIRST").unwrap().parse().unwrap();
+    play_side_by_side(first..first + 3, |seed| play(seed, SLOW));
+    play_side_by_side(first + 3..first + 6, |seed| play(seed, QUICK));
 }

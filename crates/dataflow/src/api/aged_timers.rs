@@ -21,6 +21,8 @@ use crate::graph::blocked_events::MAX_DEFERRED_DUE;
 
 /// The length of a period. A timer may wait up to this long behind one that was born after it.
 const PERIOD_MS: Time = 4_000;
+/// Under a long grace, neighbouring periods share a queue, so that there are about this many.
+const QUEUES_PER_GRACE: Time = 1024;
 /// With so many held in memory, a timer that waits only for older events stays in its queue, as do all behind it.
 const MAX_HELD: usize = 4096;
 /// How many of a parent's timers a rescale's new task looks at in one turn.
@@ -44,6 +46,12 @@ pub struct Birth(pub(crate) Time);
 pub struct AgedTimers<K>(pub(super) Rc<RefCell<YoungTimers<K>>>);
 
 impl<K: Key> AgedTimers<K> {
+    pub(super) fn keep_on_demand(&self) {
+        let young = &mut *self.0.borrow_mut();
+        young.queues.keep_items_on_demand();
+        young.is_on_demand = true;
+    }
+
     /// Has [`Process::on_timer`](super::process::Process::on_timer) called for `key` once the watermark is at or
     /// above `time`, and the grace is over. That counts from the [birth](super::process::Out::birth) of what is being
     /// handled, or from [a later one](AgedTimers::grace_from). A timer that is set twice may fire twice.
@@ -111,12 +119,14 @@ impl<K: Key> AgedTimers<K> {
     }
 }
 
-/// The timers that are shed fire at once. None is shed as merely old, since that would have fired by itself.
+/// Timers that are shed as merely old have their grace shortened, and still wait for the watermark and for older events.
+/// Any others fire at once.
 impl<K: Key> Shed for AgedTimers<K> {
     fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
         let young = &mut *self.0.borrow_mut();
-        let births = [young.first().map(|it| it.0), young.dated.borrow().first_birth()];
-        births.into_iter().flatten().min().filter(|_| scope == ShedScope::All).map(|it| it.0)
+        let births = [young.first_birth(), young.dated.borrow().first_birth()];
+        let oldest = births.into_iter().flatten().min()?;
+        Some(if scope == ShedScope::All { oldest } else { oldest.max(young.grace_start) }.0)
     }
 
     fn shed_before(&mut self, birth: Time, scope: ShedScope) {
@@ -124,6 +134,9 @@ impl<K: Key> Shed for AgedTimers<K> {
         if scope == ShedScope::All && Birth(birth) > young.given_up_before() {
             young.given_up_before = Some(Birth(birth));
             young.given_up.insert(&(), Birth(birth));
+        } else if scope == ShedScope::Passed && Birth(birth) > young.grace_start {
+            (young.grace_start, young.least_grace_start) = (Birth(birth), Some(Birth(birth)));
+            young.shortened.insert(&(), Birth(birth));
         }
     }
 }
@@ -131,6 +144,7 @@ impl<K: Key> Shed for AgedTimers<K> {
 /// The aged timers that are not plain ones yet.
 pub(super) struct YoungTimers<K> {
     queues: Queues<Time, Timer<K>>,
+    is_on_demand: bool,
     /// The periods whose queues are not empty.
     pub periods: Rc<RefCell<TimeQueue<(), ()>>>,
     /// Those that have left the queues, and those of [`AgedTimers::set_from`].
@@ -145,6 +159,10 @@ pub(super) struct YoungTimers<K> {
     pub given_up: Table<(), Birth>,
     /// What that table has, once it has been looked up.
     given_up_before: Option<Birth>,
+    /// Timers that were born before this need no more age, since disks were short of room.
+    pub shortened: Table<(), Birth>,
+    /// What that table has, once it has been looked up.
+    least_grace_start: Option<Birth>,
     /// None in the queue was born before this.
     next_birth: Birth,
     /// In a parent that has closed: the period and the number of each timer that its child has yet to look at.
@@ -162,6 +180,7 @@ impl<K: Key> YoungTimers<K> {
         let periods = Rc::new(RefCell::new(TimeQueue::new()));
         Self {
             queues,
+            is_on_demand: false,
             periods,
             dated: Rc::new(RefCell::new(DatedTimers::new())),
             arrivals: Rc::new(RefCell::new(Arrivals::new(grace.clone()))),
@@ -172,6 +191,8 @@ impl<K: Key> YoungTimers<K> {
             grace_start,
             given_up: Table::of_own_types(),
             given_up_before: None,
+            shortened: Table::of_own_types(),
+            least_grace_start: None,
             next_birth,
             uninherited: None,
         }
@@ -183,7 +204,8 @@ impl<K: Key> YoungTimers<K> {
     }
 
     fn push(&mut self, birth: Birth, key: K, time: Time) {
-        let period = birth.0 / PERIOD_MS;
+        let sharers = (self.grace.get() / PERIOD_MS / QUEUES_PER_GRACE).max(1);
+        let period = birth.0 / PERIOD_MS / sharers * sharers;
         if self.queues.numbers(&period).is_empty() {
             self.periods.borrow_mut().entry(period, &());
         }
@@ -223,9 +245,21 @@ impl<K: Key> YoungTimers<K> {
     /// must have been given that age.
     #[inline]
     pub fn poll(&mut self, age: Time) -> bool {
-        self.grace_start = Birth(age.saturating_sub(self.grace.get()));
+        let Self { shortened, least_grace_start, .. } = self;
+        let least = *least_grace_start
+            .get_or_insert_with(|| shortened.get(&()).map_or(Birth(Time::MIN), |it| *it));
+        self.grace_start = Birth(age.saturating_sub(self.grace.get())).max(least);
+        if self.grace_start == least {
+            self.arrivals.borrow_mut().forget_before(least.0);
+        }
         let (old_before, free_before) = self.limits();
         if self.next_birth < old_before {
+            self.next_birth = self.first_period_start().unwrap_or(Birth(Time::MAX));
+        }
+        if self.next_birth < old_before {
+            if !self.is_first_here() {
+                return true;
+            }
             self.next_birth = self.first().map_or(Birth(Time::MAX), |it| it.0);
         }
         let mut dated = self.dated.borrow_mut();
@@ -277,16 +311,42 @@ impl<K: Key> YoungTimers<K> {
         Birth(last.clamp(birth.0, birth.0.saturating_add(self.horizon.get())))
     }
 
-    /// Whether the watermark may free too many held timers for one commit, once deferred events have raised it.
-    pub fn may_free_much(&self) -> bool {
+    /// Whether too many timers for one commit may be freed by this age, or by the watermark once deferred events have
+    /// raised it.
+    pub fn may_free_much(&self, age: Time) -> bool {
         let reached = self.timers.clock.ceiling().min(self.arrivals.borrow().least_time());
-        self.dated.borrow().has_more_free_than(MAX_DEFERRED_DUE, reached)
+        let old_before = Birth(age.saturating_sub(self.grace.get())).max(self.grace_start);
+        self.next_birth < old_before.max(self.given_up_before.unwrap_or(old_before))
+            || self.dated.borrow().has_more_free_than(MAX_DEFERRED_DUE, reached)
     }
 
     fn note_birth(&self, birth: Birth) {
         if birth <= self.grace_start || Some(birth) < self.given_up_before {
             self.timers.signals.may_be_due.set(true);
         }
+    }
+
+    /// No timer in the queues was born before this.
+    fn first_period_start(&self) -> Option<Birth> {
+        let period = self.periods.borrow().due_by(Time::MAX)?;
+        Some(Birth(if period > 0 { period * PERIOD_MS } else { Time::MIN }))
+    }
+
+    /// When the first timer in the queues was born, or a little earlier if that is only in the log.
+    fn first_birth(&mut self) -> Option<Birth> {
+        match self.is_first_here() {
+            true => self.first().map(|it| it.0),
+            false => Some(self.first_period_start()?.max(self.given_up_before()).max(Birth(0))),
+        }
+    }
+
+    /// Whether the first timer in the queues can be read. If not, it is asked for.
+    fn is_first_here(&mut self) -> bool {
+        let period = self.periods.borrow().due_by(Time::MAX).filter(|_| self.is_on_demand);
+        period.is_none_or(|period| {
+            let front = self.queues.numbers(&period).start;
+            self.queues.items.try_prefetch(&(period, front))
+        })
     }
 
     /// The birth and the time of the first timer in the queues.
@@ -297,11 +357,11 @@ impl<K: Key> YoungTimers<K> {
     }
 
     fn pop_old(&mut self) -> Option<Timer<K>> {
-        if self.is_queue_blocked() {
+        let (old_before, _) = self.limits();
+        if self.next_birth >= old_before || !self.is_first_here() || self.is_queue_blocked() {
             return None;
         }
         let period = self.periods.borrow().due_by(Time::MAX)?;
-        let (old_before, _) = self.limits();
         let timer = self.queues.pop_if(&period, |(birth, ..)| *birth < old_before)?;
         if self.queues.numbers(&period).is_empty() {
             self.periods.borrow_mut().pop();

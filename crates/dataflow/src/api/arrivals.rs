@@ -81,7 +81,13 @@ impl Arrivals {
         if !std::mem::replace(&mut self.is_fitted, true) {
             self.fit_to_grace(age.logged);
         }
-        self.grace_start = age.settled.saturating_sub(self.grace.get());
+        self.forget_before(age.settled.saturating_sub(self.grace.get()));
+    }
+
+    /// Forgets the events that were born before this.
+    #[inline]
+    pub fn forget_before(&mut self, birth: Time) {
+        self.grace_start = birth;
         while let Some(old) = self.steps.pop_front_if(|it| it.birth < self.grace_start) {
             self.saved.remove(&old.birth);
         }

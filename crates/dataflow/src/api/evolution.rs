@@ -60,6 +60,13 @@ impl Job {
         self.duration(&initial_parameter(name), present)
     }
 
+    /// Says that a parameter had another default in the versions that lacked the state `since_state`. A job that is
+    /// upgraded from one of those keeps that value, unless the parameter is given.
+    pub fn former_default(&mut self, parameter: &str, value: &str, since_state: &str) {
+        let default = [since_state, parameter, value].map(String::from);
+        self.graph.borrow_mut().former_defaults.push(default);
+    }
+
     /// Says that this version is meant to lack a state that the last one had. An upgrade is refused
     /// without that, so that a state is never lost by being renamed.
     ///

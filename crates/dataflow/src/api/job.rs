@@ -176,7 +176,18 @@ impl Job {
     /// State that the watermark has passed is held for this long, by the log's own count of time, which
     /// no producer can advance. With zero, the watermark alone lets it go.
     pub fn grace(&mut self, grace: Duration) {
-        self.graph.borrow().grace.set(millis(grace));
+        self.grace_between(grace, grace);
+    }
+
+    /// A [grace](Job::grace) of `most`, of which the job promises only `least`. Its processes must
+    /// [give up](crate::Shortage::shed_beyond) the rest when disks are short of room.
+    ///
+    /// Events that were logged over `least` after their times count as late, and the checks and forecasts of disk
+    /// space go by it.
+    pub fn grace_between(&mut self, least: Duration, most: Duration) {
+        let graph = self.graph.borrow();
+        graph.promised_grace.set(millis(least.min(most)));
+        graph.grace.set(millis(most));
     }
 
     /// How far back the job reaches for input that is very late, or is sent again. The default is a day, or the
@@ -194,7 +205,7 @@ impl Job {
         let events =
             Stream::new(self.graph.clone(), Watermark::behind(vec![clock.clone()]), vec![inlet]);
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
-        let meter = Rc::new(InputMeter::new(self.graph.borrow().grace.clone()));
+        let meter = Rc::new(InputMeter::new(self.graph.borrow().promised_grace.clone()));
         let inlet =
             source.into_inlet(bare_type, clock, meter, events.outlet.clone(), self.rejects.clone());
         if let Some(Idleness { saved, .. }) = &inlet.idleness {

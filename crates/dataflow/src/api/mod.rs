@@ -1,6 +1,7 @@
 //! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
 
 mod aged_timers;
+mod archives;
 pub(crate) mod arrivals;
 mod binary_records;
 mod chores;
@@ -31,6 +32,7 @@ mod unfinished;
 mod upkeep;
 
 pub use aged_timers::{AgedTimers, Birth};
+pub(crate) use archives::SharedArena;
 pub use chores::Chores;
 pub use columns::NumberedFields;
 pub use definition::Definition;

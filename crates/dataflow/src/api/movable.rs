@@ -7,12 +7,13 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::task::Poll;
 
 use tagline_metadata::Partitioner;
 use tagline_state::encoding::spell;
 use tagline_state::schema::codec::Codec;
 use tagline_state::schema::stored_type::StoredType;
-use tagline_state::{Data, Key, Keys, ProgressCounter, Time};
+use tagline_state::{Data, Drained, Key, Keys, ProgressCounter, Time};
 
 use super::keyed::Keyed;
 use super::process::{Out, Process, Running, State};
@@ -48,6 +49,12 @@ pub trait Movable: Process {
 
     /// Removes the next entry of a key that belongs elsewhere, until it has none.
     fn take_entry(&mut self, key: &Self::Key) -> Option<Self::Entry>;
+
+    /// Takes all entries out of its [archives](State::archived), each with its key. This follows the last call of
+    /// [`Movable::take_entry`]. Each entry goes to its key's own partition, even if that is this one, and may arrive twice.
+    fn take_archived(&mut self) -> Drained<(Self::Key, Self::Entry)> {
+        Box::new(std::iter::empty())
+    }
 
     /// Removes what belongs to no key, so that every partition gets it, this one included. If the state
     /// `was_placed`, it was kept by the job's earlier partitioning, and not by where producers put each event.
@@ -92,7 +99,13 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let (partitioner, route) = (forward.partitioner, forward.route.clone());
         let kind = ItemKind::Entry(graph.movers.len());
         let codec = Codec::default();
-        let mut walk = Walk { running: running.clone(), kind, codec: codec.clone(), pass: None };
+        let mut walk = Walk {
+            running: running.clone(),
+            kind,
+            codec: codec.clone(),
+            pass: None,
+            archived: None,
+        };
         let advance = Box::new(move |step: &mut OperatorContext, pass| {
             let (partitions, mut text) = (route.get().expect("it was set").partitions, Vec::new());
             walk.advance(step, pass, partitions, |key| {
@@ -121,6 +134,7 @@ struct Walk<P: Movable> {
     codec: Codec,
     /// The last pass that was begun, and the keys that it has not finished.
     pass: Option<(Pass, std::iter::Peekable<Keys<P::Key>>)>,
+    archived: Option<Drained<(P::Key, P::Entry)>>,
 }
 
 impl<P: Movable> Walk<P> {
@@ -158,7 +172,22 @@ impl<P: Movable> Walk<P> {
             }
             keys.next();
         }
-        true
+        if matches!(pass, Pass::Reconcile(_)) {
+            return true;
+        }
+        let archived =
+            self.archived.get_or_insert_with(|| running.call(step, |it, _| it.take_archived()));
+        while step.spend(1) {
+            ProgressCounter::beat();
+            match archived.next() {
+                Some(Poll::Ready((key, entry))) => {
+                    send(step, partition_of(&key), kind, &self.codec, &entry);
+                }
+                Some(Poll::Pending) => break,
+                None => return true,
+            }
+        }
+        false
     }
 }
 

@@ -13,6 +13,7 @@ use tagline_state::{
 };
 
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
+use super::archives::Archives;
 use super::arrivals::Arrivals;
 use super::chores::Chores;
 use super::dated_timers::DatedTimers;
@@ -88,6 +89,17 @@ pub trait Process: 'static {
     /// At other times it may be called for a batch of events before any of them is handled, so that their
     /// lookups wait for memory together. It must do nothing but announce keys.
     fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
+
+    /// As [`Process::prefetch`], for the next call of [`Process::on_timer`] or [`Process::on_chore`].
+    fn prefetch_timer(&mut self, _key: &Self::Key) {}
+
+    /// Announces the lookups in [archives](State::archived) that handling this event will make, by calling
+    /// [`Expiring::prefetch_archived`] or [`Once::prefetch_archived`]. `time` is the event's.
+    ///
+    /// It is called, perhaps more than once, before each event while anything is archived, once all that
+    /// [`Process::prefetch`] has announced is here. A lookup that was not
+    /// announced is safe but slow: the task starts again, copies its archives to its worker, and archives no more.
+    fn prefetch_archived(&mut self, _key: &Self::Key, _event: &Self::In, _time: Time) {}
 
     /// Whether it has [unfinished](super::Unfinished) events.
     #[doc(hidden)]
@@ -181,6 +193,7 @@ pub struct State<K> {
     arrivals: Vec<(Rc<RefCell<Arrivals>>, Counted)>,
     chores: Vec<Chores<K>>,
     arenas: Vec<Rc<RefCell<BlockStore>>>,
+    pub(super) archives: Archives,
     evictors: Vec<Evictor>,
     warmers: Vec<Warmer>,
     floors: Vec<Rc<RefCell<Floor>>>,
@@ -367,7 +380,20 @@ impl<K: Key> State<K> {
         self.aged_timers_counting(name, timers, counted)
     }
 
-    /// The same, whose grace only these events start again.
+    /// The same for a process that may have millions. Before the job's first shuffle, all but the newest then stay on
+    /// disk until they are old enough, and a takeover reads only their index.
+    ///
+    /// It is not the default, because events then wait while a successor fetches the timers that come due
+    /// (`journal/waiting-clicks-on-demand.md`).
+    pub fn aged_timers_on_demand(&mut self, name: &str, timers: Timers<K>) -> AgedTimers<K> {
+        let timers = self.aged_timers(name, timers);
+        if self.stage == 0 {
+            timers.keep_on_demand();
+        }
+        timers
+    }
+
+    /// As [`State::aged_timers`], whose grace only these events start again.
     pub(crate) fn aged_timers_counting(
         &mut self,
         name: &str,
@@ -382,8 +408,12 @@ impl<K: Key> State<K> {
         let (periods, view) = (young.periods.clone(), TimeQueue::view(young.periods.clone()));
         self.keep::<(), ()>("timers", &format!("{name} periods"), periods, view);
         self.keep_arrivals(young.arrivals.clone(), counted);
-        let (host, given_up) = (format!("{name} periods"), young.given_up.store());
-        self.graph.borrow_mut().host(&host).add_annex(AnnexKind::Own, given_up);
+        for annex in [young.given_up.store(), young.shortened.store()] {
+            self.graph
+                .borrow_mut()
+                .host(&format!("{name} periods"))
+                .add_annex(AnnexKind::Own, annex);
+        }
         let (store, view) = (young.dated.borrow().store(), DatedTimers::view(young.dated.clone()));
         self.keep::<(K, Time), ()>("timers", &format!("{name} backdated"), store, view);
         let young = Rc::new(RefCell::new(young));
@@ -547,6 +577,7 @@ pub(super) struct Running<P: Process> {
     horizon: Grace,
     chores: Vec<Chores<P::Key>>,
     arenas: Vec<Rc<RefCell<BlockStore>>>,
+    archives: Archives,
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
     is_all_here: bool,
     is_after_shuffle: bool,
@@ -575,7 +606,11 @@ impl<P: Process> Running<P> {
     fn push(this: &Rc<RefCell<Self>>, step: &mut OperatorContext, key: P::Key, event: P::In) {
         let running = &mut *this.borrow_mut();
         running.show_stores(step);
-        if running.is_ready_for(|it| it.prefetch(&key, &event)) && !step.is_deferring() {
+        let is_ready = running.is_ready_for(
+            |it| it.prefetch(&key, &event),
+            |it| it.prefetch_archived(&key, &event, step.time),
+        );
+        if is_ready && !step.is_deferring() {
             let Self { process, outlet, input, side_of, .. } = running;
             let side = side_of.map_or(Counted::All, |side_of| Counted::Of(side_of(&event)));
             process.on_event(&key, event, &mut Out { step, outlet, input, firing: None });
@@ -637,20 +672,33 @@ impl<P: Process> Running<P> {
 
     /// Whether the state that the process announces is here. What is not is asked for.
     #[inline]
-    fn is_ready_for(&mut self, announce: impl FnOnce(&mut P)) -> bool {
+    fn is_ready_for(
+        &mut self,
+        announce: impl FnOnce(&mut P),
+        announce_archived: impl FnOnce(&mut P),
+    ) -> bool {
         self.is_all_here =
             self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
-        if self.is_all_here {
+        let take_missed = |arenas: &[Rc<RefCell<BlockStore>>]| {
+            arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() > 0
+        };
+        if !self.is_all_here {
+            announce(&mut self.process);
+            if take_missed(&self.arenas) {
+                return false;
+            }
+        }
+        if !self.archives.has_entries() {
             return true;
         }
-        announce(&mut self.process);
-        self.arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() == 0
+        announce_archived(&mut self.process);
+        !take_missed(&self.archives.arenas)
     }
 
     /// Takes a step with an unfinished event, or has the task wait for the state that this needs.
     fn go_on(&mut self, step: &mut OperatorContext) {
-        if !self.is_ready_for(P::prefetch_unfinished) {
-            return step.defer(Action::Call(Box::new(|_| {})));
+        if !self.is_ready_for(P::prefetch_unfinished, P::prefetch_unfinished) {
+            return step.wait_for_state();
         }
         step.has_repeating_timers = true;
         self.call(step, P::go_on);
@@ -720,10 +768,18 @@ impl<P: Process> Operator for Running<P> {
             return self.go_on(step);
         }
         let Some((time, at)) = self.next_timer() else {
-            let has_aged = self.young_timers.iter().any(|young| young.borrow_mut().promote());
-            return assert!(has_aged, "a timer is due, or has come of age");
+            if !self.young_timers.iter().any(|young| young.borrow_mut().promote()) {
+                let is_fetching = self.arenas.iter().any(|it| it.borrow().is_fetching());
+                assert!(is_fetching, "a timer is due, has come of age, or is being fetched");
+                step.wait_for_state();
+            }
+            return;
         };
         let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
+        if !self.is_ready_for(|it| it.prefetch_timer(&key), |_| {}) {
+            self.timers[at].agenda.borrow_mut().add_later(time, &key);
+            return step.wait_for_state();
+        }
         if !self.warmers.is_empty() {
             let agenda = self.timers[at].agenda.borrow();
             let upcoming = agenda.upcoming();
@@ -745,8 +801,9 @@ impl<P: Process> Operator for Running<P> {
         self.signals.firing.set(None);
     }
 
-    fn may_have_much_due(&self, _: &OperatorContext) -> bool {
-        if self.has_unfinished || self.young_timers.iter().any(|it| it.borrow().may_free_much()) {
+    fn may_have_much_due(&self, step: &OperatorContext) -> bool {
+        let mut young = self.young_timers.iter();
+        if self.has_unfinished || young.any(|it| it.borrow().may_free_much(step.age.settled)) {
             return true;
         }
         self.timers.iter().any(|Timers { agenda, clock, .. }| {
@@ -765,7 +822,12 @@ impl<P: Process> Operator for Running<P> {
         }
         let first = self.chores.iter().find_map(|it| Some((it.next()?, it)));
         let Some((time, chores)) = first.filter(|_| step.spend(CHORE_FUEL)) else { return false };
-        let (key, ()) = chores.0.borrow_mut().pop();
+        let chores = chores.0.clone();
+        let (key, ()) = chores.borrow_mut().pop();
+        if !self.is_ready_for(|it| it.prefetch_timer(&key), |_| {}) {
+            chores.borrow_mut().add_later(time, &key);
+            return false;
+        }
         (step.time, step.may_have_due) = (time, true);
         self.show_stores(step);
         let (outlet, input) = (&self.outlet, &self.input);
@@ -811,6 +873,7 @@ impl<P: Process> Operator for Running<P> {
         let decoded_bytes =
             self.arenas.first().map_or(u64::MAX, |it| it.borrow().sizes().decoded_bytes);
         self.upkeep.ends(step, decoded_bytes, cooling_steps == 0);
+        self.upkeep.is_due |= self.archives.work(step, blocks);
     }
 }
 
@@ -847,7 +910,9 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let (followed, signals, timers, chores, arenas, evictors) = Default::default();
         let clock = input.clone();
         let (sides, side_of) = sides.map(|it| (it.clocks, it.side_of)).unzip();
+        let archives = Archives::new(graph.borrow().cluster_format.clone());
         let mut state = State {
+            archives,
             graph,
             stage,
             clock,
@@ -894,6 +959,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             timers,
             chores,
             arenas,
+            archives: state.archives,
             is_all_here: false,
             is_after_shuffle: stage > 0,
             is_in_turn: false,

@@ -38,6 +38,7 @@ impl Rollout {
     ) -> Result<Self, PlanError> {
         let now = &job.plan.release;
         let mut all_params = initial_values::to_keep(now, &definition.release(params)?);
+        all_params.extend(initial_values::former_defaults(now, &definition.build(params)?));
         all_params.extend(params.clone());
         let (mut release, graph) =
             (definition.release(&all_params)?, definition.build(&all_params)?);

@@ -54,6 +54,11 @@ impl OperatorContext {
         self.deferred.push_back(BlockedEvent { lane, time, origin, row_stamp, age, action });
     }
 
+    /// Has all that follows wait until the state that was asked for has come.
+    pub fn wait_for_state(&mut self) {
+        self.defer(Action::Call(Box::new(|_| {})));
+    }
+
     /// Does something now, or behind any events that wait.
     pub fn in_order(&mut self, action: impl FnOnce(&mut Self) + 'static) {
         match self.is_deferring() {

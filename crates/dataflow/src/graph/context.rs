@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Stamp, Tag};
-use tagline_state::{Age, Time};
+use tagline_state::{Age, Page, Time};
 
 use super::blocked_events::BlockedEvent;
 use super::inline_watermarks::InlineWatermarkSender;
 use super::outbox::Outbox;
+use crate::api::SharedArena;
 use crate::graph::input_meter::RejectedEvents;
 use crate::watermark::Watermark;
 
@@ -96,6 +97,8 @@ pub struct OperatorContext {
     pub rejected: RejectedEvents,
     /// What its sources know of the schema registry.
     pub schemas: super::task_schemas::TaskSchemas,
+    /// Pages of archives that wait for a marker, each with its store.
+    pub(crate) pages: VecDeque<(SharedArena, Page)>,
     /// What the next marker will carry.
     pub outbox: Outbox,
 }

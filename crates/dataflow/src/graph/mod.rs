@@ -309,6 +309,12 @@ pub struct Graph {
     pub grace: Grace,
     /// The times of the events that have lately reached each process that waits for older ones, after its stage.
     pub(crate) arrivals: Vec<(usize, Rc<RefCell<Arrivals>>)>,
+    /// The stores that have archives, each after its stage.
+    pub(crate) archives: Vec<(usize, crate::api::SharedArena)>,
+    /// See [`Job::grace_between`](crate::Job::grace_between).
+    pub promised_grace: Grace,
+    /// Each call of [`Job::former_default`](crate::Job::former_default): the state, the parameter and its value.
+    pub(crate) former_defaults: Vec<[String; 3]>,
     /// See [`Job::horizon`](crate::Job::horizon).
     pub horizon: Grace,
     /// Age is sent through shuffles as far as this stage.

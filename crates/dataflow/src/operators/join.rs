@@ -16,6 +16,8 @@ use crate::api::{Either, Keyed, Out, Process, State, Stream, Timers, Unfinished}
 use crate::watermark::{Watermark, floor};
 
 const BUCKETS_PER_INTERVAL: Time = 4;
+/// Under a much longer grace, events go to an archive once they have been held for this much of it.
+const INDEXED_GRACE_MS: Time = 3_600_000;
 /// An event with more candidates than this is paired in steps, between which the task can commit.
 const MAX_CANDIDATES_AT_ONCE: u64 = 256;
 const CANDIDATES_PER_STEP: u64 = 16;
@@ -163,6 +165,7 @@ struct Buckets<K, T> {
 impl<K: Key, T: Data> Buckets<K, T> {
     fn new(state: &mut State<K>, name: &str, width: Time, reach: Time, grace: &Grace) -> Self {
         let events = state.expiring_lists(name, reach.max(0));
+        events.arenas().into_iter().for_each(|it| state.add_archive(it, INDEXED_GRACE_MS));
         state.note_stamped::<(Time, T)>(name);
         state.divide_by_key();
         state.divide_by(name, |(key, _): (K, Time)| key);
@@ -194,7 +197,7 @@ impl<K: Key, T: Data> Buckets<K, T> {
         let mut candidates = Candidates::new();
         for start in self.starts(times) {
             if self.grace.get() > 0 || self.expiry(start) > stamp {
-                let numbers = self.events.numbers(&(key.clone(), start));
+                let numbers = self.events.numbers(&(key.clone(), start), self.expiry(start));
                 candidates.extend((!numbers.is_empty()).then_some((start, numbers)));
             }
         }
@@ -216,11 +219,11 @@ impl<K: Key, T: Data> Buckets<K, T> {
     ) -> Candidates {
         let (has_grace, mut bytes) = (self.grace.get() > 0, 0);
         candidates.retain(|(start, numbers)| {
-            let list = (key.clone(), *start);
+            let (list, list_expiry) = ((key.clone(), *start), self.expiry(*start));
             while bytes < most_bytes
                 && let Some(number) = numbers.next()
             {
-                self.events.for_each(&list, number..number + 1, |(time, (event, its_stamp))| {
+                self.events.visit((&list, number), list_expiry, |(time, (event, its_stamp))| {
                     if times.contains(time) && (has_grace || *its_stamp < expiry) {
                         bytes += visit(*time, event, stamp.max(*its_stamp));
                     }
@@ -241,8 +244,14 @@ impl<K: Key, T: Data> Buckets<K, T> {
         self.events.codec().recall::<(Time, Stamped<T>)>(*form, bytes).1
     }
 
+    /// Whether events with this time or a later one may be in an archive.
+    #[inline]
+    fn may_have_archived(&self, time: Time) -> bool {
+        self.expiry(time) <= self.events.latest_archived()
+    }
+
     fn prefetch_keep(&mut self, key: &K, time: Time) {
-        self.events.prefetch_push(&(key.clone(), floor(time, self.width)));
+        self.events.prefetch_push(&(key.clone(), floor(time, self.width)), self.expiry(time));
     }
 
     /// Gives the [candidates](Buckets::candidates), or else asks for what is needed to know them.
@@ -253,14 +262,16 @@ impl<K: Key, T: Data> Buckets<K, T> {
         stamp: Time,
     ) -> Option<Candidates> {
         let starts = self.starts(&times);
-        let missing = starts.filter(|&it| !self.events.prefetch_numbers(&(key.clone(), it)));
+        let missing =
+            starts.filter(|&it| !self.events.prefetch_numbers(&(key.clone(), it), self.expiry(it)));
         (missing.count() == 0).then(|| self.candidates(key, &times, stamp))
     }
 
     /// Asks for those that are only in the log, and says whether all are here.
     fn prefetch_visit(&mut self, key: &K, candidates: Candidates) -> bool {
         candidates.into_iter().fold(true, |are_here, (start, numbers)| {
-            self.events.prefetch_items(&(key.clone(), start), numbers) && are_here
+            self.events.prefetch_items(&(key.clone(), start), self.expiry(start), numbers)
+                && are_here
         })
     }
 
@@ -383,6 +394,23 @@ impl<K: Key, L: Data + Clone, R: Data + Clone> Process for IntervalJoin<K, L, R>
                 self.sides.lefts.prefetch_visit(key, at_once.unwrap_or_default());
                 self.sides.rights.prefetch_keep(key, time);
             }
+        }
+    }
+
+    fn prefetch_archived(&mut self, key: &K, event: &Self::In, time: Time) {
+        let Sides { lefts, rights, .. } = &self.sides;
+        let is_old = match event {
+            Either::Left(_) => {
+                lefts.may_have_archived(time)
+                    || rights.may_have_archived(*self.sides.right_times(time).start())
+            }
+            Either::Right(_) => {
+                rights.may_have_archived(time)
+                    || lefts.may_have_archived(*self.sides.left_times(time).start())
+            }
+        };
+        if is_old {
+            self.prefetch(key, event);
         }
     }
 

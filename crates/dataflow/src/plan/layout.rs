@@ -4,6 +4,7 @@
 //! the job's first space      changelogs, one for each task
 //!                            forwarded events and progress, in shared tags
 //!                            the tags of each shuffle that an upgrade has added, in the order below
+//!                            the archives of stores, in shared tags at the top
 //! then, for each shuffle     its events, a tag for each receiving task
 //!                            its watermarks, one tag that all receiving tasks read
 //!                            its senders' ages, another such tag

@@ -68,12 +68,15 @@ impl Task {
         if !self.markers.has_queued() && self.commit_due().is_some_and(|due| due <= now) {
             self.commit(now);
         }
-        self.markers.poll()
+        let mut marker = self.markers.poll()?;
+        self.pages.load(&mut marker, &mut self.step.pages);
+        Some(marker)
     }
 
     /// Notes that the oldest marker in flight was saved at this position.
     pub fn saved(&mut self, position: Position) {
         self.markers.saved(position, &mut self.changelog);
+        self.pages.note_saved(position);
         self.meter.note_saved(position.stamp, |place| self.markers.is_saved_to(place));
     }
 
@@ -104,7 +107,12 @@ impl Task {
         let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
         let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
         let progress = self.forwarding.as_ref().and_then(Forwarding::commit_due);
-        changes.into_iter().chain(watermark).chain(progress).min().map(|due| due.max(next_commit))
+        let page = self.step.pages.front().map(|_| Duration::ZERO);
+        [changes, watermark, progress, page]
+            .into_iter()
+            .flatten()
+            .min()
+            .map(|due| due.max(next_commit))
     }
 
     pub(super) fn commit(&mut self, now: Duration) {

@@ -12,10 +12,10 @@ use std::time::Duration;
 use tagline_log::{HolderId, Position, ShardId, Stamp, Tag};
 use tagline_metadata::TaskId;
 
-use super::Task;
 use super::delayed_trims::SavedTrims;
 use super::inputs::Input;
 use super::watermark_catch_up::MAX_GAP;
+use super::{Task, archives};
 
 /// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
 const LAST_REPEAT_SWEEPS: u32 = 32;
@@ -239,6 +239,7 @@ impl Task {
         let trim = self.pinning.delay(self.lanes[0].graph.history, self.handover.is_outgoing, trim);
         pins.trims.extend(trim.map(|it| (it.shard, tag, it.stamp)));
         self.pin_ancestors(&mut pins);
+        pins.trims.extend(archives::trims(&self.lanes).filter(|it| self.may_trim(it.1)));
         pins
     }
 }

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use tagline_log::{Slice, Stamp};
-use tagline_state::{Fetch, Memory};
+use tagline_state::{Fetch, Memory, Unavailable};
 
 use super::marker::{commits_in, replay_start};
 use super::{Task, TaskError};
@@ -51,7 +51,7 @@ impl Task {
 
     /// The next part of its changelog, or of an ancestor's, that it wants read.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.changelog.poll_fetch().map(|fetch| self.route(fetch))
+        self.changelog.poll_fetch().map(|it| if it.is_page { it } else { self.route(it) })
     }
 
     /// Whether it has asked for anything that it has not been given.
@@ -63,8 +63,21 @@ impl Task {
     pub fn supply(&mut self, fetch: Fetch, slices: &[Slice]) -> Result<(), TaskError> {
         self.lanes.iter_mut().for_each(|lane| lane.wake = Some(Duration::ZERO));
         self.restored_slices += slices.len() as u64;
-        let is_enough = self.changelog.supply(fetch, &commits_in(slices)?)?;
+        self.restored_bytes += slices.iter().map(|it| it.data.len() as u64).sum::<u64>();
+        let is_enough = match fetch.is_page {
+            true => self.changelog.supply_page(fetch, slices.first().map(|it| &it.data[..])),
+            false => self.changelog.supply(fetch, &commits_in(slices)?)?,
+        };
         is_enough.then_some(()).ok_or(TaskError::Lost(fetch.ancestor.unwrap_or(self.changelog())))
+    }
+
+    /// As [`Task::load_all_state`], after a turn was abandoned for this reason. Unless state has only to be moved, no
+    /// event may have to wait again, so that includes its archives.
+    pub fn load_state_after(&mut self, why: Unavailable) {
+        if why != Unavailable::Moving {
+            self.changelog.arenas().for_each(|mut arena| arena.fetch_whole_archive());
+        }
+        self.load_all_state();
     }
 
     /// Moves some state to the cache if the worker is over its budget. A task that is written to does

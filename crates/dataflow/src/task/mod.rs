@@ -10,6 +10,7 @@ mod aging;
 mod alignment_backlog;
 mod annexes;
 mod announcements;
+mod archives;
 mod census;
 mod clock_jump;
 mod commit;
@@ -59,6 +60,7 @@ use crate::watermark::Watermark;
 use additions::{ShuffleStores, revived_senders, separate_feeds};
 use aging::Aging;
 use announcements::{AnnouncementReceiver, AnnouncementSender};
+use archives::UnsavedPages;
 use clock_jump::ClockJumpCheck;
 use commit::CommitPolicy;
 use forwarding::Forwarding;
@@ -75,6 +77,7 @@ use watermarks::{WatermarkMerger, WatermarkSender, stagger};
 pub use crate::error::TaskError;
 pub(crate) use crate::graph::outbox::Part;
 pub use crate::graph::{ANNOUNCEMENT_FORMAT, Origin};
+pub(crate) use archives::is_archive;
 pub(crate) use forwarding::ForwardingStore;
 pub(crate) use handover::HandoverStore;
 pub use holds::HoldsAndTrims;
@@ -106,6 +109,7 @@ pub struct Task {
     handover: Handover,
     changelog: Changelog,
     markers: Markers,
+    pages: UnsavedPages,
     cadence: CommitPolicy,
     pinning: HoldTracker,
     catch_up: CatchUp,
@@ -117,6 +121,7 @@ pub struct Task {
     suspect: Option<Origin>,
     /// How many slices of its changelog it has replayed or fetched.
     pub restored_slices: u64,
+    pub(crate) restored_bytes: u64,
     last_replayed: Position,
 }
 
@@ -244,10 +249,12 @@ impl Task {
                 serial_announcers,
                 rejected: Default::default(),
                 schemas: Default::default(),
+                pages: VecDeque::new(),
                 outbox,
             },
             markers: Markers::sharing_shard(wiring.changelog(index), neighbours),
             cadence: CommitPolicy::new(lanes[0].graph.marker_interval),
+            pages: UnsavedPages::default(),
             catch_up: CatchUp::default(),
             probation: ClockJumpCheck::default(),
             meter: Meter::default(),
@@ -255,6 +262,7 @@ impl Task {
             suspect: None,
             reading_lane: None,
             restored_slices: 0,
+            restored_bytes: 0,
             last_replayed: Position::default(),
             readers: AnnouncementSender::all(&wiring, &lanes, number),
             writers,
@@ -306,6 +314,7 @@ impl Task {
         if !self.markers.is_next(slice) {
             return Err(self.diverged(slice.tag, slice.shard));
         }
+        self.restored_bytes += slice.data.len() as u64;
         (self.restored_slices, self.last_replayed) = (self.restored_slices + 1, slice.position());
         Ok(self.markers.replay(slice, &mut self.changelog)?)
     }
@@ -327,6 +336,7 @@ impl Task {
 
     /// Sets its clocks, and whatever else follows from what its stores have.
     fn start(&mut self) {
+        archives::assign_tags(&self.wiring, self.id.index, &self.lanes);
         self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
         for lane in &mut self.lanes {
             lane.sorters.iter_mut().for_each(Sorter::resume);

@@ -55,6 +55,7 @@ impl OperatorChain {
         let mut graph = definition.build(&wiring.job.plan.release.params)?;
         graph.operators.retain(|&(its_stage, _)| its_stage == stage);
         graph.stores.retain(|it| it.stage == stage);
+        graph.archives.retain(|it| it.0 == stage);
         graph.key_warmer.tables.borrow_mut().retain(|it| it.0 == stage);
         wiring.bind(definition)?.apply(&graph);
         let (sender, mut sorters) = (if stage == 0 { writable[0] } else { number }, Vec::new());

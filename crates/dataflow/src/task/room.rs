@@ -31,6 +31,8 @@ struct Holding {
     held: Option<Time>,
     oldest: Time,
     bytes: u64,
+    archived_bytes: u64,
+    oldest_archived: Time,
 }
 
 impl Holding {
@@ -47,6 +49,9 @@ impl Holding {
             sum.held = Some(sum.held.map_or(held, |it| it.min(held)));
             sum.oldest = sum.oldest.max(arena.first_birth().map_or(0, age_of));
             sum.bytes += arena.live_bytes();
+            sum.archived_bytes += arena.archived_bytes();
+            sum.oldest_archived =
+                sum.oldest_archived.max(arena.first_archived_birth().map_or(0, age_of));
         }
         sum
     }
@@ -55,19 +60,28 @@ impl Holding {
 /// The reach of a task whose changelog ends at `place`, if it holds state for the grace.
 pub(super) fn reach(lanes: &[OperatorChain], log: &Changelog, place: u64) -> Option<Reach> {
     let (graph, ms) = (&lanes[0].graph, |time: Time| time.max(0) as u64);
-    let promised = Holding::of(lanes, log, |lane| &lane.graph.grace);
+    let mut promised = Holding::of(lanes, log, |lane| &lane.graph.grace);
     let remembered = Holding::of(lanes, log, |lane| &lane.graph.horizon);
-    let promised_bytes = log.live_bytes() - remembered.bytes;
+    let indexed_bytes = log.live_bytes() - remembered.bytes;
+    let unpromised_ms = graph.grace.get() - graph.promised_grace.get();
+    let (mut promised_bytes, mut spare_archives) = (indexed_bytes, remembered.archived_bytes);
+    if unpromised_ms > 0 {
+        spare_archives += promised.archived_bytes;
+    } else {
+        promised_bytes += promised.archived_bytes;
+        promised.oldest = promised.oldest.max(promised.oldest_archived);
+    }
     // A compact changelog is up to half as long again as its state.
     let capacity_bytes = place.saturating_sub(log.needed_from()) / 3 * 2;
     Some(Reach {
-        promised_ms: ms(promised.least_age),
-        grace_ms: ms(graph.grace.get()),
+        promised_ms: ms(promised.least_age - unpromised_ms),
+        grace_ms: ms(graph.promised_grace.get()),
         held_ms: ms(promised.held.filter(|_| graph.cluster_format.has(22))?),
         remembered_ms: remembered.held.map(ms),
         oldest_ms: ms(promised.oldest),
         promised_bytes,
-        spare_bytes: remembered.bytes.max(capacity_bytes.saturating_sub(promised_bytes)),
+        spare_bytes: remembered.bytes.max(capacity_bytes.saturating_sub(indexed_bytes))
+            + spare_archives,
         can_set_grace: graph.adjustable.iter().any(|it| it == "grace"),
         can_set_when_full: graph.adjustable.iter().any(|it| it == "when-full"),
     })

@@ -33,7 +33,7 @@ use crate::api::Definition;
 use crate::error::PlanError;
 use crate::graph::InputGroup;
 use crate::plan::{JobSpec, PlannedJob};
-use crate::task::{Part, Task, TaskError};
+use crate::task::{Part, Task, TaskError, is_archive};
 use services::{supply, tell_of_clocks, tell_of_schema, trim};
 
 pub use scheduler::Scheduler;
@@ -440,6 +440,16 @@ impl Rehearsal {
         tails.flat_map(|tail| &tail.slices).map(|slice| slice.data.len()).sum()
     }
 
+    /// How many bytes of the log the tasks have read for their state, since they last started.
+    pub fn restored_bytes(&self) -> u64 {
+        self.tasks.iter().map(|reader| reader.task.restored_bytes).sum()
+    }
+
+    /// How many bytes of archives the log has now.
+    pub fn archive_bytes(&self) -> usize {
+        self.stored().filter(|it| is_archive(it.tag)).map(|slice| slice.data.len()).sum()
+    }
+
     /// How many bytes of changelog the tasks have written in all, trimmed or not.
     pub fn changelog_bytes_written(&self) -> u64 {
         let tails = self.tasks.iter().filter_map(|reader| self.log.get(&reader.task.changelog()));
@@ -452,9 +462,13 @@ impl Rehearsal {
         self.log.values().flat_map(|tail| &tail.slices)
     }
 
-    /// The job and its tasks, for a driver of another kind.
+    /// The job and its tasks with all of their state, for a driver of another kind.
     #[doc(hidden)]
-    pub fn into_tasks(self) -> (tagline_metadata::Job, Vec<Task>) {
+    pub fn into_tasks(mut self) -> (tagline_metadata::Job, Vec<Task>) {
+        for Reader { task, .. } in &mut self.tasks {
+            task.load_all_state();
+            supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
+        }
         ((*self.wiring.job).clone(), self.tasks.into_iter().map(|reader| reader.task).collect())
     }
 

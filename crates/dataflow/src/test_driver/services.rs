@@ -7,7 +7,7 @@ use tagline_schema::{SchemaId, SchemaTexts};
 use tagline_state::{Fetch, Time};
 
 use super::{Rehearsal, Tail};
-use crate::task::{Task, TaskError};
+use crate::task::{Task, TaskError, is_archive};
 
 /// Gives a task all that it has asked for of its changelog.
 pub(super) fn supply(log: &BTreeMap<Tag, Tail>, task: &mut Task) -> Result<(), TaskError> {
@@ -71,14 +71,15 @@ pub(super) fn tell_of_clocks(clocks: ShardClocks, task: &mut Task) {
     }
 }
 
-/// Only changelogs are trimmed, so that a crash replays no more than on a cluster.
+/// Only changelogs and archives are trimmed, so that a crash replays no more than on a cluster.
 pub(super) fn trim(log: &mut BTreeMap<Tag, Tail>, task: &mut Task) {
     let Some(pins) = task.sweep() else { return };
     for (_, holder, tag, stamp) in pins.holds {
         let held = log.entry(tag).or_default().holds.entry(holder).or_default();
         *held = stamp.max(*held);
     }
-    for (_, tag, stamp) in pins.trims.into_iter().filter(|trim| !trim.1.is_shared()) {
+    for (_, tag, stamp) in pins.trims.into_iter().filter(|it| !it.1.is_shared() || is_archive(it.1))
+    {
         let Tail { slices, holds, .. } = log.entry(tag).or_default();
         let stamp = holds.values().fold(stamp, |least, &held| least.min(held));
         slices.drain(..slices.partition_point(|slice| slice.mark.stamp <= stamp));

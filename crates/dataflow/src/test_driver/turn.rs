@@ -16,11 +16,11 @@ impl Rehearsal {
             Ok(outcome) => return outcome.map(|()| false),
             Err(panic) => panic,
         };
-        match panic.downcast_ref::<Unavailable>() {
-            Some(Unavailable::TooMuchDeferred | Unavailable::Moving) => {}
+        let why = match panic.downcast_ref::<Unavailable>() {
+            Some(&why @ (Unavailable::TooMuchDeferred | Unavailable::Moving)) => why,
             Some(why) => panic!("{why}"),
             None => resume_unwind(panic),
-        }
+        };
         let mut task = Task::new(
             &self.definition,
             self.next_wiring(&reader.task).clone(),
@@ -30,7 +30,7 @@ impl Rehearsal {
         let mut changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
         changelog.try_for_each(|slice| task.replay(slice))?;
         *reader = self.take_over(task)?;
-        reader.task.load_all_state();
+        reader.task.load_state_after(why);
         Ok(true)
     }
 }

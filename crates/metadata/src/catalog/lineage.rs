@@ -17,7 +17,7 @@ use crate::{Catalog, Job, JobId, Plan};
 pub struct Lineage {
     /// The first space of its first generation, which still has its ticks.
     pub clock_space: Option<u32>,
-    /// The changelogs of deleted generations that still have some of its state.
+    /// The changelogs and archives of deleted generations that still have some of its state.
     pub changelogs: BTreeSet<Tag>,
     /// For each of those that was ever moved, all the shards that it has been on.
     #[serde(with = "FieldSince::<22>")]
@@ -97,7 +97,7 @@ pub enum HandoverStep {
 pub struct HandoverReport {
     /// How far it has come.
     pub step: HandoverStep,
-    /// The changelogs of earlier tasks that still have some of its state.
+    /// The changelogs and archives of earlier tasks that still have some of its state.
     pub changelogs: BTreeSet<Tag>,
     /// Those of its partitions, once it has closed in a rescale that [gathers them](Rescale::gathers_watermarks).
     #[serde(with = "FieldSince::<22>")]

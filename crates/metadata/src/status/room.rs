@@ -43,7 +43,11 @@ impl JobReach {
         let [held, promised] = [self.held_ms, self.promised_ms].map(|ms| span(ms as i64));
         let remembered =
             self.remembered_ms.map(|it| format!(", and remembers {}", span(it as i64)));
-        format!("holds the last {held} of a promised {promised}{}", remembered.unwrap_or_default())
+        let promise = match self.held_ms > self.promised_ms {
+            true => format!(", of which {promised} is promised"),
+            false => format!(" of a promised {promised}"),
+        };
+        format!("holds the last {held}{promise}{}", remembered.unwrap_or_default())
     }
 }
 

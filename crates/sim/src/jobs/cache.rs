@@ -12,7 +12,7 @@ pub(super) fn cramped_memory(seed: u64, fault_chance: f64) -> Memory {
     let mut rng = SmallRng::seed_from_u64(seed);
     let budget = Budget::new([0, 200, 2000][rng.random_range(0..3)]);
     let cache = FaultyCache { bytes: Vec::new(), rng, fault_chance };
-    Memory::new(budget, Box::new(cache), Sizes::TINY, seed)
+    Memory::new(budget, Box::new(cache), Sizes { archive_period_ms: 400, ..Sizes::TINY }, seed)
 }
 
 struct FaultyCache {

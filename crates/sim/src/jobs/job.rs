@@ -21,6 +21,7 @@ use tagline_stream::{
 };
 
 use super::age::with_deadlines;
+use super::archive::with_archive;
 use super::grace::{late_payments, paired};
 use super::shedding::with_hoard;
 
@@ -214,6 +215,8 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     let payments =
         if job.param("deadlines", false) { with_deadlines(job, payments) } else { payments };
     let payments = if job.param("hoarding", false) { with_hoard(job, payments) } else { payments };
+    let payments =
+        if job.param("archiving", false) { with_archive(job, payments) } else { payments };
     let noted = if job.param("growing", false) {
         // A job with state that is tied to partitions cannot be given more of them.
         payments.map(|payment| {

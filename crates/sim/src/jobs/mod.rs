@@ -5,6 +5,7 @@
 
 pub(crate) mod age;
 mod agent;
+mod archive;
 mod backup;
 mod cache;
 mod chain;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tagline_log::{Answer, Query, ShardId, Stamp};
+use tagline_log::{Answer, Query, ShardId, Stamp, Tag};
 use tagline_metadata::AssignedTask;
 
 use super::chain::Follower;
@@ -38,10 +38,13 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         if is_rescaled { RESCALED[world.rng.random_range(0..RESCALED.len())] } else { subject };
     let is_rescaled = is_rescaled
         || subject == Subject::Repartition
-        || subject == Subject::Chain && world.rng.random();
+        || matches!(subject, Subject::Chain | Subject::Archive) && world.rng.random();
     let is_growing = match subject {
         Subject::Age => return super::age::play(world, is_rescaled),
         Subject::Backup => return super::live_backup::play(world, is_rescaled),
+        Subject::Archive if world.rng.random_ratio(1, 3) => {
+            return super::live_backup::play_variant(world, is_rescaled, Some("archiving"));
+        }
         Subject::State
         | Subject::Forwarding
         | Subject::Releases
@@ -63,9 +66,10 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
             Deployment::planned_from(world, super::job::MOVING, setup, variant, |_| {})
         }
         Subject::Grace => Deployment::planned(world, setup, Some("late"), |_| {}),
+        Subject::Archive => Deployment::planned(world, setup, Some("archiving"), |_| {}),
         _ => Deployment::new(world, setup),
     };
-    if matches!(subject, Subject::State | Subject::Grace)
+    if matches!(subject, Subject::State | Subject::Grace | Subject::Archive)
         || (matches!(subject, Subject::Forwarding | Subject::Releases | Subject::Repartition)
             && world.rng.random())
     {
@@ -77,12 +81,20 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     let mut grower = Grower::default();
     let mut releaser = (subject == Subject::Releases).then(|| Releaser::new(world));
     let rescaler = is_rescaled.then(|| Rescaler::new(world, true));
-    let ticker = (subject == Subject::Grace).then(|| manager.deployment.start_ticker(world));
+    let ticker = matches!(subject, Subject::Grace | Subject::Archive)
+        .then(|| manager.deployment.start_ticker(world));
 
     // State goes some seconds after its age is over.
-    let end = ms(world.rng.random_range(3000..7000)) * if ticker.is_some() { 3 } else { 1 };
+    let stretch = match subject {
+        Subject::Grace => 3,
+        Subject::Archive => 2,
+        _ => 1,
+    };
+    let end = ms(world.rng.random_range(3000..7000)) * stretch;
     while world.now() < end {
-        ticker.iter().for_each(|&ticker| manager.deployment.stay_within_grace(world, ticker));
+        if let Some(ticker) = ticker.filter(|_| subject == Subject::Grace) {
+            manager.deployment.stay_within_grace(world, ticker);
+        }
         nemesis.torment(world);
         manager.meddle(world);
         follower.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
@@ -219,6 +231,9 @@ fn count_trims(world: &mut World, deployment: &Deployment) -> Result<(), Breach>
             let is_own = deployment.job.spaces().contains(&info.tag.space());
             match (is_own, info.tag.is_shared()) {
                 (false, _) => world.mark(user, "job: inputs trimmed", info.tag),
+                (true, true) if info.tag.index() > Tag::MAX_INDEX / 2 && !info.tag.is_ticks() => {
+                    world.mark(user, "job: archives trimmed", info.tag);
+                }
                 (true, true) if info.tag.space() == deployment.job.first_space => {
                     world.mark(user, "job: forwarded input trimmed", info.tag);
                 }

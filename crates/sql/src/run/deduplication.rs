@@ -19,7 +19,7 @@ pub(super) fn run(rows: KeyedRows, time_key: usize, width: usize, name: &str) ->
         Deduplication {
             time_key,
             width,
-            seen: state.once(name).on_demand(),
+            seen: state.archived_once(name),
             waiting: state.table(&format!("{name} waiting")),
             timers: state.timers(&format!("{name} waits")),
         }
@@ -37,6 +37,13 @@ struct Deduplication {
 }
 
 impl Deduplication {
+    fn time_of(&self, key: &GroupKey) -> Time {
+        let Value::Integer(time) = key.0.get(self.time_key) else {
+            unreachable!("a row's time is never null")
+        };
+        time
+    }
+
     fn wait(&mut self, key: &GroupKey, row: PackedRow, logged: Time) {
         self.waiting.insert(key, (logged, row));
         self.timers.set(key, logged + 1);
@@ -52,10 +59,12 @@ impl Process for Deduplication {
         self.seen.prefetch(key);
     }
 
+    fn prefetch_archived(&mut self, key: &GroupKey, _: &Self::In, _: Time) {
+        self.seen.prefetch_archived(key, self.time_of(key), 0);
+    }
+
     fn on_event(&mut self, key: &GroupKey, (_, row): Self::In, out: &mut Out<'_, Judged>) {
-        let (logged, Value::Integer(time)) = (out.time(), key.0.get(self.time_key)) else {
-            unreachable!("a row's time is never null")
-        };
+        let (logged, time) = (out.time(), self.time_of(key));
         if let Some(first) = self.waiting.get(key).map(|it| it.0) {
             if logged < first {
                 self.wait(key, row, logged);

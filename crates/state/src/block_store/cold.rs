@@ -113,9 +113,9 @@ impl BlockStore {
         true
     }
 
-    /// Whether it is time for something that is done this many times in the least age.
+    /// Whether it is time for something that is done this many times while an entry is indexed.
     fn is_due(&self, last: Option<Time>, times: u64) -> bool {
-        last.is_none_or(|last| self.clocks.age.abs_diff(last) > self.least_age() as u64 / times)
+        last.is_none_or(|last| self.clocks.age.abs_diff(last) > self.indexed_age() as u64 / times)
     }
 
     /// Ends the cold blocks where those that the watermark has passed outnumber the others by most. So

@@ -59,7 +59,7 @@ pub(super) struct Clocks {
     pub age: Time,
     pub grace: Grace,
     /// How much longer than the grace an entry is held after it was written.
-    lifetime: Time,
+    pub lifetime: Time,
     expire_by: ExpireBy,
     /// Some ages within the last grace, or before it during a backlog, each with the watermark then.
     samples: VecDeque<(Time, Time)>,

@@ -262,6 +262,7 @@ impl Store for BlockStore {
     fn resume(&mut self) {
         self.close_block();
         self.is_replaying = false;
+        self.archive.iter_mut().for_each(|it| it.resume());
         for (number, block) in self.ring.iter() {
             self.reviews.add(block.summary.review, number, self.ring.live());
         }
@@ -275,7 +276,8 @@ impl Store for BlockStore {
         let lists = self.reviews.memory_bytes() + self.seals.memory_bytes();
         let open = self.open.map_or(0, |_| self.ring.memory.sizes().block_bytes);
         let blocks = self.ring.memory_bytes() + open + self.unlogged.bytes.capacity();
-        blocks + self.index.memory_bytes() + self.cold.memory_bytes() + lists
+        let archive = self.archive.as_ref().map_or(0, |it| it.memory_bytes());
+        blocks + self.index.memory_bytes() + self.cold.memory_bytes() + lists + archive
     }
 
     fn oldest(&mut self) -> Option<u64> {

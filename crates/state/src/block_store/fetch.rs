@@ -29,6 +29,10 @@ pub(super) struct Fetches {
 }
 
 impl Fetches {
+    pub fn note_miss(&mut self, is_missed: bool) {
+        self.has_missed |= is_missed;
+    }
+
     fn ask(&mut self, span: Span, number: u64) {
         if self.awaited.insert(span, number).is_none() {
             self.unsent.push_back(span);
@@ -69,7 +73,7 @@ impl BlockStore {
 
     /// Whether any key that was [announced](BlockStore::prefetch) since the last call must be waited for.
     pub fn take_missed(&mut self) -> bool {
-        std::mem::take(&mut self.fetches.has_missed)
+        std::mem::take(&mut self.fetches.has_missed) && self.is_fetching()
     }
 
     /// Says whether the block is only in the log, and if so asks for it.
@@ -94,9 +98,9 @@ impl BlockStore {
         self.fetches.unsent.pop_front()
     }
 
-    /// Whether it waits for any stretch of the changelog.
+    /// Whether it waits for any stretch of the changelog, or any page of its archive.
     pub fn is_fetching(&self) -> bool {
-        !self.fetches.awaited.is_empty()
+        !self.fetches.awaited.is_empty() || self.archive.iter().any(|it| it.is_fetching())
     }
 
     /// Takes its deltas from a span that it asked for. Says whether they had all that it still needs.

@@ -175,6 +175,7 @@ impl BlockStore {
         std::mem::swap(self, other);
         std::mem::swap(&mut self.unlogged, &mut other.unlogged);
         std::mem::swap(&mut self.codec, &mut other.codec);
+        std::mem::swap(&mut self.archive, &mut other.archive);
         self.note_inherited(Stamp::MAX);
         if !self.is_empty() {
             self.seals.demand(self.ring.live().end);

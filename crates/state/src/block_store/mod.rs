@@ -3,7 +3,7 @@
 //! Entries are appended to numbered *blocks* of about 4 KiB, and a block's bytes go to the changelog
 //! as they are. Memory holds an [index](fingerprints) from each key's fingerprint to its block. The
 //! blocks themselves may be [in memory, in the local cache or only in the log](blocks). For those
-//! that are held [only for their age](cold), the index is in the cache too.
+//! that are held [only for their age](cold), the index is in the cache too. Older ones still may leave for an [archive].
 //!
 //! Two rules let the index be rebuilt from fingerprints alone, in any order:
 //!
@@ -15,6 +15,7 @@
 //! Expiry logs nothing but the [cutoff] and the number of the first live block. Only entries that outlive their
 //! neighbours are written again.
 
+mod archive;
 mod blocks;
 mod cold;
 mod cutoff;
@@ -38,6 +39,7 @@ use super::{Grace, Memory, Sizes};
 use crate::cpu::equal_keys;
 use crate::encoding::Time;
 use crate::schema::codec::Codec;
+use archive::Archive;
 use blocks::{Block, Blocks, Body, UNLOGGED, checksum};
 use cold::Cold;
 use cutoff::Clocks;
@@ -48,6 +50,8 @@ use fetch::Fetches;
 use fingerprints::Fingerprints;
 use sealed_index::SealedIndexes;
 
+pub(crate) use archive::drain;
+pub use archive::{ArchiveStep, Drained, Page};
 pub use cutoff::{Backlog, ExpireBy};
 pub(crate) use entry::Entry;
 pub(crate) use fetch::Span;
@@ -78,8 +82,11 @@ pub struct BlockStore {
     unlogged: Unlogged,
     seals: SealedIndexes,
     fetches: Fetches,
+    archive: Option<Box<Archive>>,
     /// Whether its user announces each key before it is needed, so a task may start without them.
     pub is_on_demand: bool,
+    /// Whether it is the overflow of a table that keeps few decoded values.
+    pub is_seldom_read: bool,
     /// Whether it is an annex, which logs nothing before its first entry, since older releases do not know it.
     pub is_annex: bool,
     /// For those who read and write its values.
@@ -122,7 +129,9 @@ impl BlockStore {
             unlogged: Unlogged::default(),
             seals: SealedIndexes::default(),
             fetches: Fetches::default(),
+            archive: None,
             is_on_demand: false,
+            is_seldom_read: false,
             is_annex: false,
             codec: Codec::default(),
         }
@@ -132,6 +141,7 @@ impl BlockStore {
     pub fn attach(&mut self, memory: &Memory) {
         (self.seed, self.ring) = (memory.seed(), Blocks::new(memory.clone(), 0));
         self.fingerprint_mask = u32::MAX >> (32 - memory.sizes().fingerprint_bits);
+        self.archive.iter_mut().for_each(|it| it.attach(memory));
     }
 
     /// Has a new arena hold each entry for `lifetime` and the grace, as well as until its expiry.

@@ -83,7 +83,7 @@ pub(super) async fn check_disks(admin: &Admin, job: &Job, graph: &Graph) -> anyh
     let disks = usages.into_iter().map(async |(node, changelogs)| {
         Some(Disk { node, room_bytes: client.status(node).await.ok()?.room_bytes, changelogs })
     });
-    judge(&Vec::from_iter(join_all(disks).await.into_iter().flatten()), graph.grace.get())
+    judge(&Vec::from_iter(join_all(disks).await.into_iter().flatten()), graph.promised_grace.get())
 }
 
 async fn usages(

@@ -168,8 +168,9 @@ fn may_hold_longer(graph: &Graph, job: &Job, definitions: &[Definition]) -> bool
     let present = definitions.iter().find(|it| it.kind() == code.kind && it.code() == *code);
     let present = present.and_then(|it| it.build(params).ok());
     !graph.lifetimes.is_empty()
-        && present
-            .is_none_or(|it| it.lifetimes != graph.lifetimes || it.grace.get() < graph.grace.get())
+        && present.is_none_or(|it| {
+            it.lifetimes != graph.lifetimes || it.promised_grace.get() < graph.promised_grace.get()
+        })
 }
 
 /// A line for each change to what is stored, and one that says whether there is a way back.

@@ -1,6 +1,7 @@
 //! The job API and the engine under it, in memory.
 
 mod aged_timers;
+mod archived_joins;
 mod batches;
 mod clock_leaps;
 mod deferred_timers;

@@ -6,8 +6,11 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tagline_stream::{
-    Definition, Job, JobSpec, Novelty, Once, Out, Process, Rehearsal, Scheduler, Sink, Source, Time,
+    Budget, Definition, Job, JobSpec, Memory, Novelty, Once, Out, Process, Rehearsal, Scheduler,
+    Sink, Sizes, Source, Time,
 };
+
+use crate::state::Pages;
 
 const MINUTE_MS: Time = 60_000;
 const HORIZON_MINUTES: Time = 5;
@@ -26,6 +29,10 @@ impl Process for Judge {
         self.0.prefetch(key);
     }
 
+    fn prefetch_archived(&mut self, key: &u32, event: &Event, _: Time) {
+        self.0.prefetch_archived(key, event.1, 0);
+    }
+
     fn on_event(&mut self, key: &u32, event: Event, out: &mut Out<'_, Self::Out>) {
         let novelty = self.0.check(key, event.1);
         if novelty == Novelty::New {
@@ -36,21 +43,36 @@ impl Process for Judge {
 }
 
 fn define(job: &mut Job) {
+    let is_archived = job.param("archived", false);
     job.horizon(Duration::from_mins(HORIZON_MINUTES as u64));
     job.read(Source::json("events").timed_by(|event: &Event| event.1))
         .key_by(|event| event.0)
         .process(|state| {
             state.divide_by_key();
-            Judge(state.once("seen").on_demand())
+            Judge(if is_archived {
+                state.archived_once("seen")
+            } else {
+                state.once("seen").on_demand()
+            })
         })
         .write(Sink::json("verdicts"));
 }
 
 #[test]
 fn an_event_is_new_once_then_seen_for_the_horizon_and_then_too_old_through_any_rescales() {
-    for seed in 0..8 {
-        let spec = JobSpec { partitions: Some(1), tasks: Some(3), ..JobSpec::default() };
-        let job = Rehearsal::with(Definition::new("once", define), &spec).unwrap();
+    for seed in 0..16 {
+        let (is_archived, mut most_archived) = (seed >= 8, 0);
+        let params = [("archived".into(), is_archived.to_string())].into();
+        let spec = JobSpec { partitions: Some(1), tasks: Some(3), params, ..JobSpec::default() };
+        let mut job = Rehearsal::with(Definition::new("once", define), &spec).unwrap();
+        if is_archived {
+            job = job.with_memory(Memory::new(
+                Budget::new(0),
+                Box::<Pages>::default(),
+                Sizes::TINY,
+                seed,
+            ));
+        }
         let (mut cluster, mut rng) =
             (Scheduler::new(job, seed, 200), SmallRng::seed_from_u64(seed));
         let (mut taken, mut too_old) = (BTreeSet::<Event>::new(), 0);
@@ -84,7 +106,8 @@ fn an_event_is_new_once_then_seen_for_the_horizon_and_then_too_old_through_any_r
             taken.extend(new);
             job.pass_age(Duration::from_mins(1));
             job.idle(10);
+            most_archived = most_archived.max(job.archive_bytes());
         }
-        assert!(too_old > 100);
+        assert!(too_old > 100 && is_archived == (most_archived > 0));
     }
 }

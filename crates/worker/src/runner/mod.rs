@@ -86,8 +86,8 @@ pub(super) struct Runner {
     hold_transfer: Option<HoldTransfer>,
     /// Whether the task's group has been told to change over in a rescale.
     is_changing_over: bool,
-    /// Its job uses keys that it does not announce, so it reads all of its state before it runs.
-    reads_all: bool,
+    /// Why it has to read all of its state before it runs, if it has to.
+    reads_all: Option<Unavailable>,
     /// Outlives a failure, so that markers from before it are still saved.
     writer: Option<WriterKey>,
     backoff: Duration,
@@ -138,7 +138,7 @@ impl Runner {
             inheritance: Inheritance::default(),
             hold_transfer: None,
             is_changing_over: false,
-            reads_all: false,
+            reads_all: None,
             writer: None,
             backoff: FIRST_BACKOFF,
             suspect: None,
@@ -300,7 +300,7 @@ impl Runner {
                 match replay.applied() {
                     // A standby has only the last moments to fetch, and the leader has them first.
                     Some(_) => replay.read(link, Some(last), Source::Leader),
-                    None if !self.reads_all => replay.read_recent(link, last, Some(last)),
+                    None if self.reads_all.is_none() => replay.read_recent(link, last, Some(last)),
                     None => replay.read(link, Some(last), Source::Follower),
                 }
                 (self.report.instance, self.report.markers) = (fence.instance, 0);
@@ -383,7 +383,11 @@ impl Runner {
 
     /// The log has whatever a store lacked, so the task is restored from there.
     fn handle_unavailable(&mut self, now: Duration, link: &mut TaskSession<'_>, why: Unavailable) {
-        self.reads_all |= why != Unavailable::CacheDamaged;
+        match why {
+            Unavailable::CacheDamaged => {}
+            Unavailable::Moving => _ = self.reads_all.get_or_insert(why),
+            Unavailable::NotFetched | Unavailable::TooMuchDeferred => self.reads_all = Some(why),
+        }
         tracing::warn!(task = ?link.task, "{why}; restoring the task from the log");
         self.discard(link);
         (self.state, self.report.phase) = (State::Waiting(now), Phase::Restoring);
@@ -443,8 +447,8 @@ impl Runner {
                     return Ok(());
                 }
                 task.resume(self.report.instance, self.suspect)?;
-                if self.reads_all {
-                    task.load_all_state();
+                if let Some(why) = self.reads_all {
+                    task.load_state_after(why);
                     self.fetcher.send(link, task, fetcher::BLOCKS);
                 }
                 self.inheritance = Inheritance::new(now, task, &self.job);

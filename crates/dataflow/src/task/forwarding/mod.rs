@@ -398,8 +398,9 @@ impl Task {
 
     /// Ends a turn: moves some state if that is still to do, and notes whether there is progress to report.
     pub(super) fn advance_forwarding(&mut self) {
-        // What the old tasks of a rescale have forwarded must find the state where it was.
-        let moves = self.is_moving_state() && !self.awaits_old_forwards();
+        // What the old tasks of a rescale have forwarded must find the state where it was, even if it has to wait for that.
+        let moves =
+            self.is_moving_state() && !self.awaits_old_forwards() && !self.step.is_deferring();
         let placement = moves.then(|| self.former_placement());
         let Some(forwarding) = &mut self.forwarding else { return };
         if let Some(placement) = placement {

@@ -49,7 +49,7 @@ impl Progress {
             Some(floor(least, grain))
         };
         let watermarks = (0..graph.forwards.len()).map(|it| watermark(it).unwrap_or(Time::MIN));
-        let step = (graph.grace.get() / AGES_PER_GRACE).max(1);
+        let step = (graph.promised_grace.get() / AGES_PER_GRACE).max(1);
         let age = match is_running {
             // The windows of the job's readers wait for it.
             true if graph.announces_age_from(1) => floor(age, step.min(AGE_GRAIN_MS)),

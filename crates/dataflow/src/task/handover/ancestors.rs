@@ -12,7 +12,7 @@ use tagline_log::{HolderId, Position, Stamp, Tag};
 use tagline_state::{BlockStore, Fetch};
 
 use super::parents::Parent;
-use crate::task::{HoldsAndTrims, Task, TaskError};
+use crate::task::{HoldsAndTrims, Task, TaskError, archives};
 
 /// An earlier task that had one of this task's arenas.
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,10 +90,13 @@ impl Task {
         first.filter(|&stamp| stamp <= ancestor.last.stamp)
     }
 
+    /// The tags of earlier generations that still have some of its state: changelogs and archives.
     pub(super) fn needed_changelogs(&self) -> BTreeSet<Tag> {
+        let mut tags = archives::used_tags(&self.lanes);
+        tags.retain(|tag| tag.space() != self.wiring.job.first_space);
         self.handover.store.read(|saved| {
             let needed = saved.ancestors.iter().filter(|it| self.first_needed(it).is_some());
-            needed.map(|ancestor| ancestor.changelog).collect()
+            needed.map(|ancestor| ancestor.changelog).chain(tags.iter().copied()).collect()
         })
     }
 
@@ -115,6 +118,12 @@ impl Task {
                 pins.trims.extend(holders.first().map(|_| (shard, changelog, last.stamp)));
             }
         }
+    }
+
+    /// Whether a tag is of its own generation, or is an old one that it may trim.
+    pub(in crate::task) fn may_trim(&self, tag: Tag) -> bool {
+        tag.space() == self.wiring.job.first_space
+            || self.handover.kept_changelogs.iter().any(|it| it.contains_key(&tag))
     }
 
     /// Has a task that has just resumed fetch every block that its own changelog lacks, before it does

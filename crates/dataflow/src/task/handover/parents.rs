@@ -12,7 +12,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use tagline_state::{KeyFilter, SharedStore, StoreCopy, dropped_store};
+use tagline_state::{BlockStore, KeyFilter, SharedStore, StoreCopy, dropped_store};
 
 use crate::graph::NamedStore;
 use crate::graph::division::{Division, KeyHasher};
@@ -38,12 +38,11 @@ pub(super) struct Copied {
     is_misplaced: Rc<Cell<bool>>,
 }
 
-/// Whether a store can be left in its changelog. Its entries must expire, or that changelog would be needed
-/// for ever, and the job must announce their keys. After a shuffle, a later rescale may have to copy it.
+/// Whether a store can be left in its changelog. Its entries must expire or be seldom read, or that changelog
+/// would be needed all the time, and the job must announce their keys. After a shuffle, a later rescale may have to copy it.
 fn stays_behind(state: &NamedStore, store: &SharedStore) -> bool {
-    state.stage == 0
-        && !state.is_table
-        && store.borrow_mut().as_arena().is_some_and(|arena| arena.is_on_demand)
+    let may_stay = |it: &mut BlockStore| it.is_on_demand && (!state.is_table || it.is_seldom_read);
+    state.stage == 0 && store.borrow_mut().as_arena().is_some_and(may_stay)
 }
 
 /// Says whether an entry is for the task with this index, if that runs `stage`. Without a hasher all are.

@@ -19,7 +19,7 @@ use crate::graph::division::Division;
 use crate::graph::forward::partitioner_of;
 use crate::graph::position_of;
 use crate::task::operator_chain::OperatorChain;
-use crate::task::{Task, TaskError};
+use crate::task::{Task, TaskError, archives};
 
 impl Task {
     /// Whether this rescale gives the keys that the job checks other own partitions.
@@ -82,6 +82,11 @@ impl Task {
         self.inherit_age(&tasks);
         for lane in tasks.iter().flat_map(|it| &it.lanes) {
             self.heir_of(lane).inspect(|&heir| inherit_arrivals(&self.lanes[heir], lane));
+        }
+        for (heir, lane) in self.lanes.iter().enumerate() {
+            let old = tasks.iter().flat_map(|it| &it.lanes);
+            let old = Vec::from_iter(old.filter(|it| self.heir_of(it) == Some(heir)));
+            archives::inherit(lane, &old, self.is_regrouped(lane.stage));
         }
         saved.is_repartitioned = self.places_keys_anew();
         self.inherit_forwarding(&tasks, saved.is_repartitioned);

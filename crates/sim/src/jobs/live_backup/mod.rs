@@ -30,13 +30,23 @@ const MAX_SHARDS: usize = 5;
 const OFFSETS: Tag = Tag::local(ShardId(1), 1, 0);
 
 pub(crate) fn play(world: &mut World, is_rescaled: bool) -> Result<Vec<Breach>, Breach> {
+    play_variant(world, is_rescaled, None)
+}
+
+/// The same for a variant of the job whose state goes by age, if one is named.
+pub(super) fn play_variant(
+    world: &mut World,
+    is_rescaled: bool,
+    variant: Option<&str>,
+) -> Result<Vec<Breach>, Breach> {
     let mut nemesis = Nemesis::new(world);
     if world.rng.random_ratio(2, 3) {
         nemesis.go_easy(world);
     }
     let setup = draw_setup(world);
-    let mut deployment = Deployment::new(world, setup);
-    if world.rng.random_ratio(1, 4) {
+    let mut deployment = Deployment::planned(world, setup, variant, |_| {});
+    let ticker = variant.map(|_| deployment.start_ticker(world));
+    if world.rng.random_ratio(1, 4) || ticker.is_some() {
         deployment.cramp_memory(0.0);
     }
     let mut manager = Manager::new(world, deployment);
@@ -47,13 +57,14 @@ pub(crate) fn play(world: &mut World, is_rescaled: bool) -> Result<Vec<Breach>, 
     let mut backups = Backups::new(world);
     let rescaler = is_rescaled.then(|| Rescaler::new(world, false));
 
-    let end = ms(world.rng.random_range(3000..7000));
+    let end = ms(world.rng.random_range(3000..7000)) * if ticker.is_some() { 2 } else { 1 };
     let mut cold_copy_at = world.rng.random_ratio(1, 3).then(|| world.up_to(end));
     let mut cold_copy = None;
     while world.now() < end {
         if cold_copy_at.take_if(|at| *at <= world.now() && controller.has_saved(world)).is_some() {
             cold_copy = copy_disks(world, &manager.deployment, reader)?;
         }
+        ticker.iter().for_each(|&it| world.client(it).catalog = manager.deployment.catalog.clone());
         nemesis.torment(world);
         // Workers hear only of a catalog that has been saved.
         if controller.has_saved(world) {

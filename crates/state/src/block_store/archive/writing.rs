@@ -1,0 +1,250 @@
+//! When a store archives its oldest blocks, and which of their entries.
+//!
+//! The commit that lists a new segment also forgets its blocks. So each entry is at all times in one or the other.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tagline_log::{Position, Tag};
+
+use super::super::blocks::Body;
+use super::super::entry::{Stored, entries};
+use super::super::{BlockStore, Entry};
+use super::Archive;
+use super::builder::{Builder, PAGE_BLOCKS};
+use crate::encoding::{Time, put};
+
+/// The most blocks of one segment. That bounds how much is sorted in one step.
+const MAX_BLOCKS: u64 = 32 << 10;
+/// An entry stays in the index for at least this part of a period, so that events that are a little late wait for no page.
+const LEAST_AGE_SHARE: Time = 4;
+/// So many pages may be on their way to the log.
+const MAX_UNSAVED_PAGES: usize = 4;
+/// If a block is only in the changelog, so many are asked for together.
+const READ_AHEAD: u64 = 16;
+
+/// A slice for the task to append with one of its markers.
+pub struct Page {
+    /// The tag that it goes to.
+    pub tag: Tag,
+    /// Its bytes.
+    pub bytes: Vec<u8>,
+    /// What to give [`BlockStore::note_page_saved`].
+    pub attempt: u64,
+}
+
+/// What one step of archiving has done.
+pub enum ArchiveStep {
+    /// There is nothing to do, or it waits for the log.
+    Idle,
+    /// It has done about so many blocks' worth of work, and may have made a page.
+    Done(usize, Option<Page>),
+}
+
+struct Attempt {
+    builder: Builder,
+    /// The blocks that have yet to be read.
+    blocks: Range<u64>,
+    is_closed: bool,
+    /// An entry that expires after this stays in the store, since it would keep its whole segment in the log.
+    last_expiry: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Writing {
+    attempt: Option<Attempt>,
+    /// How many attempts have been begun.
+    attempts: u64,
+    /// No attempt begins before this age.
+    next_age: Time,
+}
+
+impl Writing {
+    pub fn memory_bytes(&self) -> usize {
+        self.attempt.as_ref().map_or(0, |it| it.builder.memory_bytes())
+    }
+}
+
+impl BlockStore {
+    /// The age from which its entries may be archived, unless they would be gone soon after that anyway.
+    fn archiving_age(&self, archive: &Archive) -> Option<Time> {
+        let period_ms = self.sizes().archive_period_ms;
+        let age = archive
+            .indexed_for
+            .saturating_add(self.clocks.lifetime)
+            .max(period_ms / LEAST_AGE_SHARE);
+        let is_worth_it = self.least_age() / 2 >= age.max(period_ms);
+        (is_worth_it && archive.tag.is_some() && !archive.keeps_all_pages).then_some(age)
+    }
+
+    /// For about how long it has an entry in its index.
+    pub(in super::super) fn indexed_age(&self) -> Time {
+        let age = self.archive.as_ref().and_then(|it| self.archiving_age(it));
+        age.map_or(self.least_age(), |it| it + self.sizes().archive_period_ms)
+    }
+
+    /// Notes that a key was removed, so that its older entries are not archived.
+    pub(crate) fn note_removal(&mut self) {
+        if let Some(archive) = &mut self.archive {
+            archive.writing.attempt = None;
+            archive.directory.note_removal(self.ring.live().end);
+        }
+    }
+
+    /// Notes that the oldest unsaved page of an attempt is saved.
+    pub fn note_page_saved(&mut self, attempt: u64, position: Position) {
+        let writing = self.archive.as_mut().map(|it| &mut it.writing);
+        if let Some(it) =
+            writing.filter(|it| it.attempts == attempt).and_then(|it| it.attempt.as_mut())
+        {
+            it.builder.note_saved(position);
+        }
+    }
+
+    /// Drops the segments that have expired, and the pages that lookups no longer use.
+    pub fn sweep_archive(&mut self, now: Duration) {
+        let Some(archive) = &mut self.archive else { return };
+        while archive.directory.starts_with_expired(self.clocks.cutoff) {
+            tracing::debug!("a segment of an archive has expired");
+            archive.directory.pop();
+            // A successor must have the cutoff by which it was dropped.
+            self.unlogged.note_news(true);
+        }
+        if !archive.keeps_all_pages {
+            archive.pages.sweep(now);
+        }
+    }
+
+    /// Whether it is in the middle of making a segment.
+    pub fn is_archiving(&self) -> bool {
+        self.archive.iter().any(|it| it.writing.attempt.is_some())
+    }
+
+    /// Begins a segment if one is due, and does one small step of it if it `may_work`.
+    pub fn archive_some(&mut self, may_work: bool) -> ArchiveStep {
+        let Some(mut archive) = self.archive.take() else { return ArchiveStep::Idle };
+        let attempt = archive.writing.attempt.take().or_else(|| self.begin_attempt(&mut archive));
+        let step = match attempt {
+            None => ArchiveStep::Idle,
+            Some(mut attempt) => {
+                let step = match may_work {
+                    true => self.go_on_with(&mut archive, &mut attempt),
+                    false => Some(ArchiveStep::Idle),
+                };
+                archive.writing.attempt = step.is_some().then_some(attempt);
+                step.unwrap_or(ArchiveStep::Done(1, None))
+            }
+        };
+        self.archive = Some(archive);
+        step
+    }
+
+    fn begin_attempt(&mut self, archive: &mut Archive) -> Option<Attempt> {
+        let (age, live, tag) = (self.clocks.age, self.ring.live(), archive.tag?);
+        let born_before = age.saturating_sub(self.archiving_age(archive)?);
+        // Tasks differ in their periods, so that they do not all write their segments at the same time.
+        let full_ms = self.sizes().archive_period_ms;
+        let period_ms = full_ms - full_ms * Time::from(tag.index() % 31) / 128;
+        let first_born = self.ring.get(live.start)?.summary.last_born;
+        if age < archive.writing.next_age || first_born >= born_before.saturating_sub(period_ms) {
+            return None;
+        }
+        let summaries = self.ring.iter().map(|(_, block)| &block.summary).take(MAX_BLOCKS as usize);
+        let old = summaries.take_while(|it| it.last_born < born_before);
+        let mut expiries = Vec::from_iter(old.map(|it| it.review.min(it.last_expiry)));
+        let blocks = live.start..live.start + expiries.len() as u64;
+        let usual = *expiries.select_nth_unstable((blocks.end - blocks.start) as usize / 2).1;
+        if blocks.end == live.end {
+            self.close_block();
+        }
+        let is_behind = blocks.end - blocks.start == MAX_BLOCKS;
+        archive.writing.next_age = if is_behind { age } else { age + period_ms };
+        archive.writing.attempts += 1;
+        let last_expiry = usual.max(self.clocks.watermark).saturating_add(self.least_age());
+        Some(Attempt {
+            builder: Builder::new(self.ring.memory.clone(), tag, self.seed, full_ms),
+            blocks,
+            is_closed: false,
+            last_expiry: last_expiry.min(Time::MAX - 1),
+        })
+    }
+
+    /// Gives nothing if the attempt is over.
+    fn go_on_with(&mut self, archive: &mut Archive, attempt: &mut Attempt) -> Option<ArchiveStep> {
+        attempt.blocks.start = attempt.blocks.start.max(self.ring.live().start);
+        if !attempt.blocks.is_empty() {
+            return Some(self.read_next_block(archive, attempt));
+        }
+        let Attempt { builder, blocks, is_closed, .. } = attempt;
+        if !std::mem::replace(is_closed, true) {
+            builder.close(archive.directory.iter());
+        }
+        let (expiries, births) = (&builder.segment().expiries, &builder.segment().births);
+        if !self.clocks.cutoff.holds(*expiries.end(), *births.end()) {
+            self.forget_archived(blocks.end);
+            return None;
+        } else if let Some(segment) = builder.finish() {
+            tracing::debug!(bytes = segment.bytes, "archived a segment");
+            archive.directory.push(segment);
+            self.forget_archived(blocks.end);
+            return None;
+        }
+        let bytes = (builder.unsaved() < MAX_UNSAVED_PAGES).then(|| builder.next_page()).flatten();
+        let (tag, attempt) = (builder.segment().tag, archive.writing.attempts);
+        let page = bytes.map(|bytes| Page { tag, bytes, attempt });
+        Some(page.map_or(ArchiveStep::Idle, |it| ArchiveStep::Done(PAGE_BLOCKS, Some(it))))
+    }
+
+    fn read_next_block(&mut self, archive: &mut Archive, attempt: &mut Attempt) -> ArchiveStep {
+        let Attempt { builder, blocks, last_expiry, .. } = attempt;
+        let number = blocks.start;
+        let block = self.ring.get(number).expect("it is live");
+        if !self.may_hold_any(block) {
+            blocks.start += 1;
+            return ArchiveStep::Done(0, None);
+        } else if matches!(block.body, Body::InLog) {
+            (number..blocks.end.min(number + READ_AHEAD))
+                .for_each(|it| _ = self.fetch_if_absent(it));
+            return ArchiveStep::Idle;
+        }
+        let has_outliers = block.summary.last_expiry > *last_expiry;
+        let (block, cutoff) = (self.ring.read(number).to_vec(), self.clocks.cutoff);
+        let mut add = |entry: Entry<'_>| {
+            if entry.expiry > *last_expiry || !cutoff.holds(entry.expiry, entry.born) {
+                return;
+            }
+            let fingerprint = self.fingerprint(entry.key);
+            let Some(other_expiries) = archive.other_expiries else {
+                return builder.add(fingerprint, entry);
+            };
+            let mut none = Vec::new();
+            let others = other_expiries(entry.value);
+            if !others.is_empty() {
+                put(&mut none, &Vec::<Time>::new());
+            }
+            let value = if others.is_empty() { entry.value } else { &none };
+            for expiry in others.into_iter().chain([entry.expiry]) {
+                builder.add(fingerprint, Entry { expiry, value, ..entry });
+            }
+        };
+        // To look each key up would cost more than all the rest. An entry that was only written again does no harm.
+        match number < archive.directory.removals_end() {
+            true => self.held_in(number, &block).into_iter().for_each(add),
+            false => entries(&block).for_each(|it| add(it.entry)),
+        }
+        if has_outliers {
+            let is_outlier = |it: &Stored<'_>| it.entry.expiry > *last_expiry;
+            for stored in self.current(&block, |_| true).into_iter().filter(is_outlier) {
+                self.write_again(number, stored);
+            }
+        }
+        blocks.start += 1;
+        ArchiveStep::Done(1, None)
+    }
+
+    fn forget_archived(&mut self, end: u64) {
+        self.forget_before(end.max(self.ring.live().start));
+        self.unlogged.note_news(true);
+        self.last_lookup.1 = None;
+    }
+}
