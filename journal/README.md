@@ -14,6 +14,8 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [remembering-charges](remembering-charges.md) | Billing remembers each charge for a horizon, and refuses only what is older than a forgotten one. | A stalled producer has 100 of 100 clicks charged, where it had none. |
 | [waiting-on-evidence](waiting-on-evidence.md) | A click waits while older impressions still arrive. The nodes' signs of a backlog stay. | A shipper that was 23 s behind had 500 of 500 clicks charged instead of 249. Without the signs, a backlog of clicks had 138 of 700. |
 | [room-for-state](room-for-state.md) | A job that is short of room gives up only what it never promised, unless its user says otherwise. | Dropping promised state by default gave wrong bills. |
+| [archives](archives.md) | Old state goes to immutable segments by event time, with no index in memory. So billing holds events for a day, and charges for a week. | Input that is 90 minutes late has 300 of 300 clicks charged by default, where it had none. |
+| [waiting-clicks-on-demand](waiting-clicks-on-demand.md) | An id's waiting clicks are one entry, which is fetched when it is needed. | An archive could not keep an id's rows in order. |
 | [chained-jobs](chained-jobs.md) | A job's markers carry its watermark to the jobs that read it. | After an outage, a chained job counted 485 of 1,000 rows. |
 | [transactions](transactions.md) | A transaction is staged out of sight, decided by one command, and published by a copy. | In Kafka's layout, one open transaction on `clicks` would stop cutoffs for as long as it lasts. |
 | [schema-registry](schema-registry.md) | Schemas are a tag on the control shard, to which any node appends. Ids follow the clock. | Skipping ids at a restore was not enough: a burst overtakes the next restore. |
