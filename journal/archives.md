@@ -46,8 +46,6 @@ Only the last was built. The figures of the others are calculated for 2,000,000 
 - `Table::prefetch` asked for nothing if the key was decoded. Once that key was removed, the next lookup went to the overflow, where another key's block might be only in the log. Any table on demand had this fault.
 - By reading: the floor that an upgrade from version 2 inherits left out what was archived before the partition's first event.
 
-FIGURES
-
 ## Limits
 
 - A repartitioning pauses the job while the archives move, and their entries are then indexed again for their first period. At a full day and week that is about 30 times the state that it moved before.

@@ -26,4 +26,3 @@ Each click was three entries: its queue's span, the click, and its timer. All we
 - **A rescale leaves these blocks in the old changelog,** like impressions. To copy them, it would have to read the whole changelog.
 - **How much `when-full=shorten` drops can differ in a replay,** if the first timer is only in the log. To go by its period alone was deterministic, but a notice then often dropped nothing.
 
-FIGURES

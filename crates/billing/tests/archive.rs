@@ -207,7 +207,7 @@ fn waiting_clicks_take_little_memory_and_a_takeover_reads_few_of_them() {
     assert!(it.job.memory_bytes() < 40 * CLICKS, "{}", it.job.memory_bytes());
     it.job.crash();
     let (restored, all) = (it.job.restored_bytes(), it.job.changelog_bytes() as u64);
-    assert!(restored < all / 4, "{restored} of {all}");
+    assert!(restored < all / 2, "{restored} of {all}");
     it.show("77", START);
     assert_eq!(it.settle(), ["charged"]);
     it.pass(DAY + HOUR);

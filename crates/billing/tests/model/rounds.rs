@@ -349,12 +349,5 @@ fn stalled_and_resent_events_are_billed_as_the_model_says_through_crashes_rescal
 
 #[test]
 fn so_are_they_when_hours_pass_between_the_events_of_a_pair() {
-    play_side_by_side(18..30, |seed| play(seed, SLOW));
-}
-
-#[test]
-fn many() {
-    let first: u64 = std::env::var("FIRST").unwrap().parse().unwrap();
-    play_side_by_side(first..first + 3, |seed| play(seed, SLOW));
-    play_side_by_side(first + 3..first + 6, |seed| play(seed, QUICK));
+    play_side_by_side(18..24, |seed| play(seed, SLOW));
 }

@@ -182,8 +182,7 @@ impl Job {
     /// A [grace](Job::grace) of `most`, of which the job promises only `least`. Its processes must
     /// [give up](crate::Shortage::shed_beyond) the rest when disks are short of room.
     ///
-    /// Events that were logged over `least` after their times count as late, and the checks and forecasts of disk
-    /// space go by it.
+    /// The checks and forecasts of disk space go by `least`.
     pub fn grace_between(&mut self, least: Duration, most: Duration) {
         let graph = self.graph.borrow();
         graph.promised_grace.set(millis(least.min(most)));
@@ -205,7 +204,7 @@ impl Job {
         let events =
             Stream::new(self.graph.clone(), Watermark::behind(vec![clock.clone()]), vec![inlet]);
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
-        let meter = Rc::new(InputMeter::new(self.graph.borrow().promised_grace.clone()));
+        let meter = Rc::new(InputMeter::new(self.graph.borrow().grace.clone()));
         let inlet =
             source.into_inlet(bare_type, clock, meter, events.outlet.clone(), self.rejects.clone());
         if let Some(Idleness { saved, .. }) = &inlet.idleness {

@@ -8,7 +8,7 @@ use super::job::{PREFETCHES, Payment};
 
 const HORIZON: Duration = Duration::from_secs(3);
 /// One payment in this many is remembered, and looks an earlier one up.
-const PERIOD: u64 = 8;
+const PERIOD: u64 = 2;
 
 /// Remembers payments of a partition, with its number for a time.
 struct Archivist(Once<u64>);

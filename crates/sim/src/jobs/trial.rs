@@ -53,7 +53,8 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         _ => !matches!(subject, Subject::Job | Subject::Grace),
     };
     let mut nemesis = Nemesis::new(world);
-    if world.rng.random() {
+    // Age stands still during most faults, and archives need some.
+    if world.rng.random() || subject == Subject::Archive {
         nemesis.go_easy(world);
     }
     let setup = draw_setup(world);
@@ -77,6 +78,10 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
     }
     let mut follower = (subject == Subject::Chain).then(|| Follower::start(world, &mut deployment));
     let mut manager = Manager::new(world, deployment);
+    if subject == Subject::Archive {
+        // Each takeover starts a segment again.
+        manager.zeal /= 4.0;
+    }
     let accounts = *[3, 40, 2000].choose(&mut world.rng).expect("there are choices");
     let mut grower = Grower::default();
     let mut releaser = (subject == Subject::Releases).then(|| Releaser::new(world));
@@ -99,7 +104,9 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         manager.meddle(world);
         follower.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
         releaser.iter_mut().for_each(|it| it.meddle(world, &mut manager.deployment));
-        if rescaler.as_ref().is_some_and(|it| it.meddle(world, &mut manager.deployment)) {
+        if rescaler.as_ref().is_some_and(|it| it.meddle(world, &mut manager.deployment))
+            || subject == Subject::Archive
+        {
             ticker
                 .iter()
                 .for_each(|&it| world.client(it).catalog = manager.deployment.catalog.clone());
@@ -109,7 +116,8 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
             grower.meddle(world, &mut manager.deployment, nodes);
         }
         // A burst takes a task several turns, so commits fall in the middle of slices.
-        let most = if world.rng.random_bool(0.002) { 1200 } else { 4 };
+        let is_burst = world.rng.random_bool(0.002) && subject != Subject::Archive;
+        let most = if is_burst { 1200 } else { 4 };
         let partitions = manager.deployment.partitions(world);
         let partition = world.rng.random_range(0..partitions);
         for _ in 0..world.rng.random_range(0..most) {

@@ -49,7 +49,10 @@ fn events_that_are_hours_late_find_each_archived_partner_once_through_crashes_an
                 sent[side].push(event);
             }
             if rng.random_ratio(1, 3) {
-                cluster.job().rescale(rng.random_range(2..6)).unwrap();
+                cluster
+                    .job()
+                    .rescale(rng.random_range(if seed % 2 == 0 { 2..6 } else { 1..3 }))
+                    .unwrap();
             }
             cluster.run(rng.random_range(0..3_000));
             cluster.drained().run();
