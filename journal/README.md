@@ -87,6 +87,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [direct-wal](direct-wal.md) | A direct write-ahead log and io_uring stay optional. | A takeover took 778 ms with them, and 318 without. |
 | [log-threads](log-threads.md) | Leaders propose once a millisecond, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
 | [broker-threads](broker-threads.md) | Urgent input is queued on the log's thread, and large requests go to a pool. | With 100 producers, the p99 fell from 179–627 ms to 146–160. |
+| [quick-acks-and-profiles](quick-acks-and-profiles.md) | TCP acknowledges librdkafka's requests at once, and a profile-guided build is offered. | With Nagle, the p99 falls from 27 to 17 ms. The build saves 13% of the CPU. |
 | [cost-of-a-request](cost-of-a-request.md) | Produce requests are read in place, and handled in rounds. | With 100 producers the p50 is 36 to 49 ms. No saving of CPU was shown. |
 | [decoding](decoding.md) | Avro and Protobuf are read in place, by tables compiled from the schema. | That takes under half of the time of the libraries, which are the oracle of its tests. |
 | [columns](columns.md) | Jobs' bulk JSON is stored as templates and columns. | A bid takes 15 to 25 bytes, where lz4 takes 40 to 52. |

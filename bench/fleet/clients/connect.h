@@ -32,7 +32,8 @@ static rd_kafka_t *connect_producer(const char *brokers, int64_t linger_ms, int6
     snprintf(buffered, sizeof buffered, "%" PRId64, buffered_records);
     const char *settings[][2] = {{"bootstrap.servers", brokers},   {"enable.idempotence", "true"},
                                  {"compression.type", "lz4"},      {"linger.ms", linger},
-                                 {"socket.nagle.disable", "true"}, {"queue.buffering.max.messages", buffered}};
+                                 {"socket.nagle.disable", getenv("NAGLE") ? "false" : "true"},
+                                 {"queue.buffering.max.messages", buffered}};
     rd_kafka_conf_t *conf = rd_kafka_conf_new();
     for (size_t i = 0; i < sizeof settings / sizeof *settings; i++)
         if (rd_kafka_conf_set(conf, settings[i][0], settings[i][1], error, sizeof error)) fail(settings[i][0], error);

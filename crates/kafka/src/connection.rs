@@ -3,6 +3,7 @@
 //! Produce requests overlap, so that many share one fsync. Any other request waits for those
 //! before it and holds up those after it, as on a Kafka broker, so it sees all their effects.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -15,6 +16,7 @@ use tokio::time::{Instant, interval_at, sleep_until, timeout};
 use crate::answer_pacer::Pace;
 use crate::api::{self, ClientContext};
 use crate::broker::Broker;
+use crate::compat::CLIENT_WINDOW;
 use crate::error::CloseReason;
 use crate::request_budget::Share;
 use crate::request_times::RequestTimer;
@@ -139,6 +141,7 @@ pub async fn serve(
     let (mut was_active, mut pace, mut next_answer) = (false, Pace::default(), None);
     let mut backlog_check = std::pin::pin!(sleep_until(Instant::now()));
     loop {
+        let open_before = in_flight.len();
         // A request that could not start is not read on, so it never waits with a reservation.
         let is_backed_up = loop {
             let Some(frame) = inbox.peek()? else { break false };
@@ -169,6 +172,12 @@ pub async fn serve(
             was_active = true;
         };
         let open = if only_produces { in_flight.len() } else { 0 };
+        // With a full window, it has nothing to send until an answer comes, and that carries the acknowledgement.
+        if (open_before + 1..CLIENT_WINDOW).contains(&open)
+            && caller.may_wait_for_nagle.load(Relaxed)
+        {
+            stream.acknowledge_now();
+        }
         let due = note_backlog(caller, broker, open, is_backed_up && only_produces);
         if let Some(due) = due.filter(|&due| due != backlog_check.deadline()) {
             backlog_check.as_mut().reset(due);

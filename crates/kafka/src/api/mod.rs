@@ -102,6 +102,8 @@ pub struct ClientContext<'a> {
     is_veteran: AtomicBool,
     /// Whether its name is unknown, but it has greeted as librdkafka does.
     may_be_librdkafka: AtomicBool,
+    /// See [`Library::may_wait_for_nagle`].
+    pub(crate) may_wait_for_nagle: AtomicBool,
     /// How many requests it has made, besides those of its handshake.
     requests: AtomicUsize,
     /// Whether it has produced or fetched.
@@ -159,6 +161,7 @@ impl<'a> ClientContext<'a> {
             is_veteran: AtomicBool::default(),
             epoch_checks: Mutex::default(),
             may_be_librdkafka: AtomicBool::default(),
+            may_wait_for_nagle: AtomicBool::default(),
             requests: AtomicUsize::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,

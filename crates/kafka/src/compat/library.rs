@@ -51,6 +51,13 @@ impl Library {
         matches!(self, Self::Librdkafka)
     }
 
+    /// Whether Nagle's algorithm may hold up this batch's producer. librdkafka sends a request for each partition, and
+    /// older versions leave Nagle on, so the second waits until TCP acknowledges the first. If it is idempotent, it can
+    /// never make up for that with more requests. Otherwise Nagle only makes its requests cheaper.
+    pub fn may_wait_for_nagle(self, batch: Batch) -> bool {
+        self.is_librdkafka() && batch.producer().is_some()
+    }
+
     /// Whether an unknown client has greeted as librdkafka does. franz-go can be renamed too, but it
     /// counts its requests from zero.
     pub fn may_be_renamed_librdkafka(self, api_versions_version: i16, correlation_id: i32) -> bool {

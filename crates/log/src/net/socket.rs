@@ -83,6 +83,13 @@ impl Socket {
         self.wire().resets = Some(condition);
     }
 
+    /// Has TCP acknowledge what has been read now, and not with the next answer or after 40 ms.
+    pub fn acknowledge_now(&mut self) {
+        if let Some(socket) = &self.wire().bound {
+            _ = sockopt::set_tcp_quickack(socket, true);
+        }
+    }
+
     fn wire(&mut self) -> &mut Wire {
         match &mut self.0 {
             Layers::Plain(wire) => wire,
