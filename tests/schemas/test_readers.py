@@ -101,6 +101,19 @@ class Readers(unittest.TestCase):
         self.assertEqual(rows, [{"id": 7, "h": 3, "tags": '["a"]', "total": -12.5}])
         self.assertTrue(cluster.run("stream", "read", "orders", "-K", "=").endswith("\n123=\n"))
 
+    def test_sql_reads_debeziums_avro(self) -> None:
+        cluster = self.start()
+        cluster.run("stream", "create", "shops", "--partitions", "1")
+        row = {"type": "record", "name": "Value", "fields": [{"name": "id", "type": "int"}]}
+        fields = [("before", ["null", row]), ("after", ["null", "Value"]), ("source", {"type": "map", "values": "string"}), ("op", "string")]
+        write = AvroSerializer(client(cluster.address), json.dumps({"type": "record", "name": "Envelope", "fields": [{"name": name, "type": kind} for name, kind in fields]}))
+        events = [(None, {"id": 1}, {}, "c"), (None, {"id": 2}, {}, "c"), ({"id": 1}, None, {}, "d")]
+        context = SerializationContext("shops", MessageField.VALUE)
+        produce(cluster.address, [("shops", "", write(dict(zip(dict(fields), it, strict=True)), context), None) for it in events])
+        query = f"CREATE TABLE shops (id INT PRIMARY KEY) WITH ('format' = 'debezium-avro-confluent'); {BATCH} SELECT * FROM shops"
+        self.assertEqual(objects(cluster.run("sql", "--json", "-e", query)), [{"id": 2}])
+        self.assertEqual(cluster.attempt("sql", "-e", f"CREATE TABLE shops (id INT); {BATCH} SELECT * FROM shops").stderr.count("debezium-json"), 3)
+
     def test_the_guide_takes_bare_protobuf_to_a_charge(self) -> None:
         cluster, guide = self.start(), (ROOT / "docs/existing-topics.md").read_text()
         (cluster.folder / "ads.proto").write_text(re.findall(r"```protobuf\n(.*?)```", guide, re.DOTALL)[0])

@@ -255,6 +255,12 @@ impl Session {
             Some(FormerPlans::new(plan(root.clone(), sink, &job).ok()?, root))
         });
         let plan = plan(root, sink, &job)?;
+        // An earlier version of plans would drop the format.
+        let reads_changes = !plan.debezium_streams().is_empty();
+        let former_plans = former_plans.filter(|_| !reads_changes);
+        if reads_changes && self.version < Version::Third {
+            return refuse(span, "earlier releases did not read Debezium's change events");
+        }
         if is_explained {
             return Ok(explained(&plan));
         } else if self.is_batch {

@@ -16,8 +16,9 @@ use crate::value::json::Field;
 
 const KEY_FORMAT: &str = "key.format";
 const IDLE_TIMEOUT: &str = "scan.watermark.idle-timeout";
-/// Each record shows its own format, so these matter only to a query that writes the table.
-const FORMATS: &[&str] = &["json", "avro-confluent", "protobuf"];
+/// Each record shows its own format, so the first three differ only for a query that writes the table.
+const FORMATS: &[&str] =
+    &["json", "avro-confluent", "protobuf", "debezium-json", "debezium-avro-confluent"];
 /// Flink's options that say what is so anyway, each with the values that do.
 const IMPLIED_OPTIONS: [(&str, &[&str]); 4] = [
     ("connector", &["kafka", "upsert-kafka"]),
@@ -99,6 +100,10 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
         }
         if matches!(name.as_str(), "format" | "value.format") {
             table.format = value.trim_end_matches("-confluent").parse().unwrap_or_default();
+            table.is_debezium = FORMATS[3..].contains(&value.as_str());
+            if table.is_debezium && table.primary_key.is_empty() {
+                return refuse(*span, format!("a table of '{value}' needs a PRIMARY KEY"));
+            }
         }
         table.has_binary_keys |= name == KEY_FORMAT && FORMATS[1..].contains(&value.as_str());
         match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
@@ -178,7 +183,12 @@ pub(crate) fn fit(
     name: &Ident,
     names: &[Ident],
 ) -> Result<(Node, Table)> {
-    if table.has_binary_keys {
+    if table.is_debezium {
+        return refuse(
+            name.span,
+            format!("{name} has Debezium's change events, which cannot be written"),
+        );
+    } else if table.has_binary_keys {
         return refuse(name.span, "keys are written only as 'json' or 'raw'");
     } else if let Some(Err(error)) = binary::schema(&table, table.format).map(|it| it.compile()) {
         return refuse(name.span, format!("{name} cannot be written as {}: {error}", table.format));

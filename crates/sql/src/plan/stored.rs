@@ -2,7 +2,7 @@
 //!
 //! A job has the newest version that its cluster's format allowed when it started.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -20,7 +20,7 @@ pub(crate) enum Version {
     /// Up to format 20.
     First = 1,
     Second,
-    /// It is laid out like the second, and runs as it is written.
+    /// It is laid out like the second, and runs as it is written. It ends in the names of any streams of Debezium's.
     #[default]
     Third,
 }
@@ -92,7 +92,18 @@ impl Additions {
 impl Plan {
     /// Its text in this version, or at least in the second.
     pub fn to_stored(&self, version: Version) -> String {
-        encode(version.max(Version::Second), &(self, Additions::of(self)))
+        match self.debezium_streams() {
+            streams if streams.is_empty() || version < Version::Third => {
+                encode(version.max(Version::Second), &(self, Additions::of(self)))
+            }
+            streams => encode(version, &(self, Additions::of(self), streams)),
+        }
+    }
+
+    /// The streams whose records it reads as change events.
+    pub fn debezium_streams(&self) -> BTreeSet<&str> {
+        let tables = self.root.tables().chain(self.root.versioned_tables());
+        tables.filter(|it| it.is_debezium).map(|it| it.stream.as_str()).collect()
     }
 }
 
@@ -169,7 +180,15 @@ fn decode(text: &str) -> Option<Plan> {
     let (mut plan, rest) =
         in_format(version.format(), || postcard::take_from_bytes::<Plan>(&bytes)).ok()?;
     if version > Version::First {
-        postcard::from_bytes::<Additions>(rest).ok()?.add_to(&mut plan);
+        let (additions, rest) = postcard::take_from_bytes::<Additions>(rest).ok()?;
+        additions.add_to(&mut plan);
+        let streams: BTreeSet<&str> =
+            if rest.is_empty() { BTreeSet::new() } else { postcard::from_bytes(rest).ok()? };
+        plan.root.visit_mut(&mut |node| {
+            if let Operator::Scan(table) | Operator::Versions(table) = &mut node.operator {
+                table.is_debezium = streams.contains(table.stream.as_str());
+            }
+        });
     }
     Some(plan)
 }

@@ -6,6 +6,7 @@ use tagline_log::format::VariantSince;
 use tagline_stream::schema::OutputFormat;
 
 use crate::expr::Expr;
+use crate::names::is_same_name;
 use crate::value::json::Field;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -17,6 +18,9 @@ pub(crate) struct Table {
     pub watermark: Option<(usize, i64)>,
     /// With one, a record replaces the row of its key, and a null value deletes that.
     pub primary_key: Vec<usize>,
+    /// Whether its records are Debezium's change events. It then has a primary key. Only the third version of plans stores this.
+    #[serde(skip)]
+    pub is_debezium: bool,
     /// What is declared for a key of one column. Only the second version of plans stores it.
     #[serde(skip)]
     pub key_format: Option<KeyFormat>,
@@ -34,6 +38,13 @@ pub(crate) struct Table {
 }
 
 impl Table {
+    /// Whether it has a column that a change event of Debezium's would fill with a row.
+    pub fn describes_change_events(&self) -> bool {
+        self.columns
+            .iter()
+            .any(|it| ["before", "after"].iter().any(|name| is_same_name(&it.0.name, name)))
+    }
+
     /// Whether the keys that are written to it are bare values, and not JSON objects.
     pub fn has_raw_keys(&self) -> bool {
         self.primary_key.len() == 1 && self.key_format != Some(KeyFormat::Json)

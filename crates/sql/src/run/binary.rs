@@ -3,6 +3,7 @@
 use tagline_stream::schema::{Column, OutputFormat, Reading, Scalar, SchemaTexts};
 use tagline_stream::{Job, Sink};
 
+use super::debezium::{READ_FIELDS, TELLING_FIELDS};
 use crate::plan::{Origin, Table, Version};
 use crate::value::Type;
 
@@ -22,11 +23,15 @@ pub(super) fn is_read(job: &mut Job, version: Option<Version>) -> bool {
 
 /// The fields that the query needs.
 pub(super) fn columns(table: &Table) -> Vec<Column> {
+    if table.is_debezium {
+        return READ_FIELDS.map(Column::named).into();
+    }
+    let telling = TELLING_FIELDS.into_iter().filter(|_| !table.describes_change_events());
     let fields = table.columns.iter().filter(|it| it.1 == Origin::Field).map(|(field, _)| {
         let reading = if field.ty.is_number() { Reading::Number } else { Reading::Plain };
         Column::named(&field.name).in_any_case().read_as(reading)
     });
-    fields.collect()
+    fields.chain(telling.map(Column::named)).collect()
 }
 
 /// The schema with which the table is written in this format.

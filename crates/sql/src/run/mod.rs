@@ -9,6 +9,7 @@ mod arrival;
 pub(crate) mod binary;
 mod calculation;
 mod conversion;
+mod debezium;
 mod deduplication;
 mod first_logged;
 mod flow;

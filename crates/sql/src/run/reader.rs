@@ -7,13 +7,14 @@ use tagline_batch::{Destination, KeyFormat, KeyValue, Unframed, decode_logical_t
 use tagline_stream::{FlatObject, JsonField, Message, Time};
 
 use super::conversion::{ByEra, Era, Switch};
+use super::debezium::{ChangeEvent, TELLING_FIELDS, UNDECLARED};
 use crate::names::is_same_name;
 use crate::plan::{Origin, Table};
 use crate::value::json;
 use crate::value::{Fault, GroupKey, Row, Type, Value, cast, time};
 
-/// Stands for a field that has a column's name in another case.
-const OTHER_CASE: usize = usize::MAX;
+/// Stands for a field that only the full parser can judge, such as one that has a column's name in another case.
+const UNUSUAL: usize = usize::MAX;
 
 #[derive(Clone)]
 pub(super) struct RowReader {
@@ -25,6 +26,8 @@ pub(super) struct RowReader {
     completed: Vec<usize>,
     /// How many of the two fields of Connect's envelope are columns.
     envelope_columns: usize,
+    /// Whether one of Debezium's events is rejected. In earlier releases it gave a row of nulls.
+    rejects_change_events: bool,
 }
 
 impl RowReader {
@@ -44,6 +47,46 @@ impl RowReader {
             plain_names: names.take_while(|it| !json::needs_escapes(it)).collect(),
             completed: completed.collect(),
             envelope_columns: ["schema", "payload"].into_iter().filter(is_column).count(),
+            rejects_change_events: false,
+        }
+    }
+
+    pub fn rejecting_change_events(self, may_reject: bool) -> Self {
+        let is_expected = self.table.is_debezium || self.table.describes_change_events();
+        Self { rejects_change_events: may_reject && !is_expected, ..self }
+    }
+
+    pub fn is_debezium(&self) -> bool {
+        self.table.is_debezium
+    }
+
+    /// The key that one of Debezium's events changes, and the new row with its time, unless it deletes that key.
+    pub fn read_change(
+        &self,
+        message: &Message<'_>,
+    ) -> Result<(GroupKey, Option<(Row, Time)>), Fault> {
+        // The other columns of an old row may be null, whatever the table says.
+        let key_in = |json: &str| {
+            let plain =
+                self.decode_envelope(&Message { value: Some(json.as_bytes()), ..*message })?;
+            let json = Unframed::new(plain.as_deref().unwrap_or(json).as_bytes()).json();
+            let row = self.read_fully(str::from_utf8(json).map_err(|it| it.to_string())?)?;
+            let has_key = self.table.primary_key.iter().all(|&at| !row[at].is_null());
+            Ok::<_, Fault>(has_key.then(|| self.key_of(&row)))
+        };
+        match ChangeEvent::parse(message.value.unwrap_or_default())? {
+            ChangeEvent::Deletion { before } => {
+                Ok((key_in(&before)?.ok_or("the deleted row lacks the table's PRIMARY KEY")?, None))
+            }
+            ChangeEvent::Upsert { before, after } => {
+                let (row, time) =
+                    self.read(&Message { value: Some(after.as_bytes()), ..*message })?;
+                let key = self.key_of(&row);
+                match before.and_then(|it| key_in(&it).ok()?).is_some_and(|old| old != key) {
+                    true => Err("the update changes the PRIMARY KEY, which must be that of the database's table".into()),
+                    false => Ok((key, Some((row, time)))),
+                }
+            }
         }
     }
 
@@ -87,7 +130,10 @@ impl RowReader {
     pub fn column_of(&self, name: &str) -> Option<usize> {
         let names = || self.table.columns.iter().map(|(field, _)| &field.name);
         (names().position(|it| it == name))
-            .or_else(|| names().any(|it| is_same_name(it, name)).then_some(OTHER_CASE))
+            .or_else(|| names().any(|it| is_same_name(it, name)).then_some(UNUSUAL))
+            .or_else(|| {
+                (self.rejects_change_events && name == TELLING_FIELDS[0]).then_some(UNUSUAL)
+            })
     }
 
     fn empty_row(&self) -> Row {
@@ -116,7 +162,12 @@ impl RowReader {
         let columns = &self.table.columns;
         // For each column, a field's value and whether that field has its very name.
         let mut chosen = vec![(None, false); columns.len()];
+        let mut is_telling = [false; TELLING_FIELDS.len()];
         json::for_each_field(json, |name, value| {
+            TELLING_FIELDS
+                .iter()
+                .zip(&mut is_telling)
+                .for_each(|(it, is_met)| *is_met |= *it == name);
             let names = || columns.iter().map(|(field, _)| &field.name);
             if let Some(at) = names().position(|it| it == name) {
                 chosen[at] = (Some(value), true);
@@ -126,6 +177,9 @@ impl RowReader {
                 chosen[at].0 = Some(value);
             }
         })?;
+        if self.rejects_change_events && !is_telling.contains(&false) {
+            return Err(UNDECLARED.into());
+        }
         let values = columns.iter().zip(chosen).map(|it| match it {
             ((field, Origin::Field), (Some(value), _)) => field.read(value),
             _ => Ok(Value::Null),
@@ -163,7 +217,8 @@ impl RowReader {
     fn described_envelope<'a>(&self, message: &Message<'a>) -> Option<&'a str> {
         let mut payload_has_column = false;
         _ = json::for_each_field(message.json_text()?, |name, _| {
-            payload_has_column |= self.column_of(name).is_some();
+            payload_has_column |=
+                self.table.columns.iter().any(|it| is_same_name(&it.0.name, name));
         });
         let whole = str::from_utf8(Unframed::new(message.value?).whole).ok()?;
         (self.envelope_columns == 2 || !payload_has_column).then_some(whole)

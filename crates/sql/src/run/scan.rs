@@ -61,7 +61,8 @@ impl Scans {
             let alike = tables.iter().filter(|it| it.0.stream == scanned.stream);
             let &(table, corrected) = alike.max_by_key(|it| it.0.columns.len()).expect("it is one");
             widths.insert(table.stream.clone(), table.columns.len());
-            let reader = RowReader::new([table, corrected], switch);
+            let reader =
+                RowReader::new([table, corrected], switch).rejecting_change_events(reads_schemas);
             let is_timed_by_log = timed_by_log.contains(table.stream.as_str());
             let timing = Timing { is_batch, has_windows, is_timed_by_log, reads_schemas };
             let flows = copies.entry(table.stream.clone()).or_default();
@@ -72,7 +73,8 @@ impl Scans {
         }
         let mut versions = BTreeMap::<_, Vec<VersionedTable<_, _>>>::new();
         for (table, corrected) in root.versioned_tables().zip(corrected.versioned_tables()) {
-            let reader = RowReader::new([table, corrected], switch);
+            let reader =
+                RowReader::new([table, corrected], switch).rejecting_change_events(reads_schemas);
             let all = versions.entry(table.stream.clone()).or_default();
             let source = TableSource::new(&table.stream, decoder(&reader, can_end, decode_upsert));
             let source = if reads_schemas {
@@ -207,6 +209,10 @@ type Upsert = (GroupKey, Option<PackedRow>);
 
 fn decode_upsert(reader: &RowReader, message: &Message<'_>) -> Result<(Upsert, Time), Fault> {
     let ((key, row), time) = match message.value {
+        _ if reader.is_debezium() => reader.read_change(message).map(|(key, new)| match new {
+            Some((row, time)) => ((key, Some(PackedRow::new(&row))), time),
+            None => ((key, None), message.logged),
+        }),
         Some(_) => reader
             .read(message)
             .map(|(row, time)| ((reader.key_of(&row), Some(PackedRow::new(&row))), time)),
@@ -230,6 +236,9 @@ fn decoder<T>(
             && message.headers.into_iter().any(|(name, _)| name == END_HEADER)
         {
             return Ok(Decoded::Heartbeat(Time::MAX));
+        } else if message.value.is_none() && reader.is_debezium() {
+            // It is only for compaction, and follows the event that has deleted the row.
+            return Ok(Decoded::Heartbeat(Time::MIN));
         }
         decode(&reader, message).map(|(event, time)| Decoded::Event(event, time))
     }

@@ -3,6 +3,7 @@
 mod chains;
 mod changes;
 mod conversion;
+mod debezium;
 mod deduplication;
 mod expressions;
 mod flink;

@@ -11,7 +11,7 @@ const TABLES: &str = "
     {|SET 'grace' = '2h';} {|SET 'marker-interval' = '1s';} {!SET 'execution.runtime-mode' = 'batch';|SET 'table.exec.state.ttl' = '1h';}
     CREATE TABLE t (k STRING {|NOT NULL!DEFAULT 'a'|METADATA|UNIQUE}, v {INT|BIGINT|DECIMAL(9, 2)|DECIMAL(9, 3)|DOUBLE!INT UNSIGNED},
         ts TIMESTAMP({3!6}), arrival AS PROCTIME(), WATERMARK FOR ts AS ts {|- INTERVAL '1' SECOND|- INTERVAL '1' MINUTE!+ INTERVAL '1' SECOND})
-    {!PARTITIONED BY (k)} WITH ('topic' = '{t|u}', 'connector' = '{kafka!upsert-kafka|jdbc}', 'format' = '{json!csv|debezium-json}',
+    {!PARTITIONED BY (k)} WITH ('topic' = '{t|u}', 'connector' = '{kafka!upsert-kafka|jdbc}', 'format' = '{json!csv|canal-json}',
         'scan.startup.mode' = '{earliest-offset!latest-offset|group-offsets}', 'scan.watermark.idle-timeout' = '{0s|1s|2s}'
         {!, 'key.format' = 'json'|, 'json.ignore-parse-errors' = 'true'|, 'properties.group.id' = 'g'});
     CREATE TABLE r (k STRING, v DOUBLE {, PRIMARY KEY (k)|NOT NULL, PRIMARY KEY (k)|, PRIMARY KEY (v)})
