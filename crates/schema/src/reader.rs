@@ -92,9 +92,6 @@ pub struct Schemas {
 impl Schemas {
     /// Takes the registry's answer to a [`Unread::Wants`].
     pub fn learn(&mut self, id: SchemaId, texts: Option<&SchemaTexts>) {
-        if self.known.len() + self.absent.len() >= MAX_KEPT {
-            *self = Self::default();
-        }
         match texts.map(SchemaTexts::compile) {
             Some(compiled) => {
                 self.before_json.remove(&id);
@@ -109,6 +106,10 @@ impl Schemas {
     pub fn forget_absences(&mut self) {
         if !self.absent.is_empty() {
             self.absent.clear();
+        }
+        // At any other time, a reader that looks through its records again could lose what it has just learned.
+        if self.known.len() >= MAX_KEPT {
+            self.known.clear();
         }
     }
 
@@ -361,6 +362,16 @@ mod tests {
         assert_eq!(read(&mut reader, &mut schemas, value), Err(Unread::Wants(ID)));
         schemas.learn(ID, Some(&SchemaTexts::new(Format::Protobuf, CLICK)));
         assert_eq!(read(&mut reader, &mut schemas, value), Ok(Some(r#"{"cpc":5}"#.into())));
+    }
+
+    #[test]
+    fn no_answer_is_forgotten_before_there_are_new_records() {
+        let (mut schemas, ids) = (Schemas::default(), (1..3 * MAX_KEPT as u32).map(SchemaId::Id));
+        let texts = SchemaTexts::new(Format::Avro, r#""int""#);
+        ids.clone()
+            .zip([None, Some(&texts)].into_iter().cycle())
+            .for_each(|it| schemas.learn(it.0, it.1));
+        assert!(ids.into_iter().all(|id| !matches!(schemas.decoder(id), Err(Unread::Wants(_)))));
     }
 
     #[test]

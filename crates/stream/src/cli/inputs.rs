@@ -1,6 +1,6 @@
 //! A job's parameters for its inputs: other names for them, and the types of their bare Protobuf.
 
-use anyhow::ensure;
+use anyhow::bail;
 use tagline_dataflow::{INPUT_PARAM, SCHEMA_PARAM};
 use tagline_metadata::{Catalog, REGISTRY_FORMAT};
 
@@ -18,10 +18,14 @@ pub(super) fn pin_bare_types(
     params: &mut Params,
     catalog: &Catalog,
 ) -> anyhow::Result<()> {
-    ensure!(
-        catalog.format() >= REGISTRY_FORMAT || !params.keys().any(|it| it.starts_with(INPUT_PARAM)),
-        "an input can have another name only after `tagline upgrade finish`"
-    );
+    // The last release's workers would fail on these.
+    let is_new = |name: &&String| {
+        name.starts_with(INPUT_PARAM)
+            || (definition.kind() == "sql" && ["schemas", "output-format"].contains(&name.as_str()))
+    };
+    if let Some(name) = params.keys().find(is_new).filter(|_| catalog.format() < REGISTRY_FORMAT) {
+        bail!("the parameter {name} can be given only after `tagline upgrade finish`");
+    }
     let Ok(graph) = definition.build(params) else { return Ok(()) };
     let mut wanted = params.clone();
     for stream in graph.inlets.iter().map(|it| &it.stream) {
