@@ -1,7 +1,7 @@
 //! Finding each record's schema, for every reader of streams.
 //!
 //! Whether a record is binary follows from its own bytes and headers, and never from what a reader has met before:
-//! a JSON object is JSON whatever id comes before it, so it waits for no registry.
+//! a JSON object that has a field is JSON whatever id comes before it, so it waits for no registry.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -129,8 +129,10 @@ impl Schemas {
     #[inline]
     fn is_json(&mut self, id: SchemaId, bytes: &[u8]) -> bool {
         let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
-        if !matches!(bytes.trim_ascii(), [b'{', .., b'}']) {
-            return false;
+        let [b'{', members @ .., b'}'] = bytes.trim_ascii() else { return false };
+        if members.trim_ascii().is_empty() {
+            // Two small numbers in Avro can be these bytes, so here the schema decides.
+            return matches!(self.decoder(id), Err(Unread::Bad(_)));
         } else if self.before_json.contains(&id) {
             return true;
         }
@@ -381,7 +383,11 @@ mod tests {
         let (json, lookalike) = (b"\0\0\0\0\x07 {\"n\":1}\n", b"\0\0\0\0\x07{\x02}");
         assert_eq!(read(&mut reader, &mut schemas, lookalike), Err(Unread::Wants(ID)));
         assert_eq!(read(&mut reader, &mut schemas, json), Ok(None));
+        assert_eq!(read(&mut reader, &mut schemas, b"\0\0\0\0\x07{}"), Err(Unread::Wants(ID)));
+        schemas.learn(ID, None);
+        assert_eq!(read(&mut reader, &mut schemas, b"\0\0\0\0\x07{}"), Ok(None));
         schemas.learn(ID, Some(&SchemaTexts::new(Format::Avro, avro)));
+        assert!(matches!(read(&mut reader, &mut schemas, b"\0\0\0\0\x07{}"), Err(Unread::Bad(_))));
         assert_eq!(read(&mut reader, &mut schemas, json), Ok(None));
         assert_eq!(
             read(&mut reader, &mut schemas, lookalike),
