@@ -107,7 +107,7 @@ class Readers(unittest.TestCase):
         row = {"type": "record", "name": "Value", "fields": [{"name": "id", "type": "int"}]}
         fields = [("before", ["null", row]), ("after", ["null", "Value"]), ("source", {"type": "map", "values": "string"}), ("op", "string")]
         write = AvroSerializer(client(cluster.address), json.dumps({"type": "record", "name": "Envelope", "fields": [{"name": name, "type": kind} for name, kind in fields]}))
-        events = [(None, {"id": 1}, {}, "c"), (None, {"id": 2}, {}, "c"), ({"id": 1}, None, {}, "d")]
+        events: list[Any] = [(None, {"id": 1}, {}, "c"), (None, {"id": 2}, {}, "c"), ({"id": 1}, None, {}, "d")]
         context = SerializationContext("shops", MessageField.VALUE)
         produce(cluster.address, [("shops", "", write(dict(zip(dict(fields), it, strict=True)), context), None) for it in events])
         query = f"CREATE TABLE shops (id INT PRIMARY KEY) WITH ('format' = 'debezium-avro-confluent'); {BATCH} SELECT * FROM shops"
