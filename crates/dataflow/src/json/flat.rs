@@ -72,17 +72,23 @@ impl<'a> FlatObject<'a> {
         values: &mut [Option<FlatValue<'a>>],
     ) -> Option<()> {
         let outline = Outline::of(text)?;
-        // Most names are passed over by their first letter and their length.
-        let bit_of = |name: &[u8]| {
-            1_u64 << ((5 * name.len() + name.first().map_or(0, |&it| it.into())) % 64)
-        };
-        let wanted = names.iter().fold(0, |all, name| all | bit_of(name.as_bytes()));
+        // Most names are passed over by their first two bytes, before their end is looked for.
+        let bit_of =
+            |first: u8, second: u8| 1_u64 << (first.wrapping_mul(11).wrapping_add(second) % 64);
+        let wanted = names.iter().fold(0, |all, name| match *name.as_bytes() {
+            [] => u64::MAX,
+            [only] => all | bit_of(only, b'"'),
+            [first, second, ..] => all | bit_of(first, second),
+        });
+        let bytes = text.as_bytes();
         for start in outline.names() {
-            let name = &text.as_bytes()[start..string_end(text.as_bytes(), start)?];
-            if wanted & bit_of(name) != 0
-                && let Some(at) = names.iter().position(|it| it.as_bytes() == name)
-            {
-                values[at] = Some(Self::after_name(text, start + name.len())?.sound_value()?);
+            let &[first, second] = bytes.get(start..)?.first_chunk()?;
+            if wanted & bit_of(first, second) == 0 {
+                continue;
+            }
+            let end = string_end(bytes, start)?;
+            if let Some(at) = names.iter().position(|it| *it.as_bytes() == bytes[start..end]) {
+                values[at] = Some(Self::after_name(text, end)?.sound_value()?);
             }
         }
         Some(())

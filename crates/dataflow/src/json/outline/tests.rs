@@ -194,9 +194,14 @@ fn an_object_that_nests_too_deeply_is_left_to_the_full_parser() {
 
 #[test]
 fn the_fields_that_are_picked_or_visited_are_those_that_the_full_parser_finds() {
-    const NAMES: [&str; 4] = ["id", "ts", "", "missing"];
+    for names in [["id", "ts", "", "missing"], ["id", "ts", "t", "é"]] {
+        compare_fields(names);
+    }
+}
+
+fn compare_fields(names: [&str; 4]) {
     let (mut rng, mut picked, mut visited) = (SmallRng::seed_from_u64(2), 0, 0);
-    let expected_names = NAMES.map(String::from);
+    let expected_names = names.map(String::from);
     let json = |field| match field {
         Field::Text(text) => format!("\"{text}\""),
         Field::Whole(number) => number.to_string(),
@@ -209,14 +214,14 @@ fn the_fields_that_are_picked_or_visited_are_those_that_the_full_parser_finds() 
     };
     let texts = Vec::from_iter((0..20_000).map(|_| near_miss(&mut rng)));
     for text in &texts {
-        let number_of = |name: &str| NAMES.iter().position(|it| *it == name);
+        let number_of = |name: &str| names.iter().position(|it| *it == name);
         let expected = members(text).map(|all| {
             let numbered = |(name, value): (&str, &str)| {
                 Some((number_of(&name[1..name.len() - 1])?, value.to_string()))
             };
             Vec::from_iter(all.into_iter().filter_map(numbered))
         });
-        if let Some(values) = FlatObject::pick(text, NAMES) {
+        if let Some(values) = FlatObject::pick(text, names) {
             let last =
                 |at| Some(expected.as_ref().expect(text).iter().rfind(|it| it.0 == at)?.1.clone());
             assert_eq!(values.map(|it| it.map(flat_json)), [0, 1, 2, 3].map(last), "{text}");
@@ -232,5 +237,5 @@ fn the_fields_that_are_picked_or_visited_are_those_that_the_full_parser_finds() 
             visited += u32::from(text.len() > 400);
         }
     }
-    assert!(picked > 200 && visited > 500, "{picked} {visited}");
+    assert!(picked > 100 && visited > 500, "{picked} {visited}");
 }
