@@ -380,7 +380,7 @@ impl Store {
             .or_else(|| {
                 self.folder.poll_blank(&self.config).then_some(Work::Blank {
                     len: self.config.segment_bytes,
-                    is_cached: self.folder.is_caching || self.logs.wal.is_cached,
+                    is_cached: self.folder.is_caching(),
                 })
             })
             .or_else(|| self.poll_chore().map(Work::Chore))?;

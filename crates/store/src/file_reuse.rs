@@ -14,6 +14,9 @@ const SPARE_ROUNDS: f64 = 40.0;
 const BLANK_DEMAND: f64 = 1.5;
 /// The stream is fast while `demand` is at least this: a segment a second.
 const FAST_DEMAND: f64 = 10.0;
+/// A blank is read into the page cache if this share of about so many segments went through that.
+const LEAST_CACHED_SHARE: f64 = 0.2;
+const SHARE_SEGMENTS: f64 = 8.0;
 /// A table is kept for reuse for each this much of `demand`.
 const DEMAND_PER_TABLE: u64 = 4;
 /// A round gives up this part of the spares that are too many, or one. A node that has just started
@@ -37,8 +40,8 @@ pub(super) struct FilePool {
     /// Segments started lately, each counting for less as the rounds go by.
     demand: f64,
     blank: SpareSegment,
-    /// Whether the last segment was started by a log that goes through the page cache.
-    pub is_caching: bool,
+    /// The share of the latest segments that were started by logs that go through the page cache.
+    cached_share: f64,
     /// Whether producers are refused. No room is then spent on speed.
     pub is_full: bool,
     /// Files to delete.
@@ -66,7 +69,7 @@ impl FilePool {
             spare_bytes: 0,
             demand: 0.0,
             blank,
-            is_caching: false,
+            cached_share: 1.0,
             is_full: false,
             doomed,
         }
@@ -128,7 +131,7 @@ impl FilePool {
 
     /// Notes a new segment, and returns the spare that is to be renamed to it, if there is one.
     pub fn start_segment(&mut self, file: FileName, is_cached: bool) -> Option<FileName> {
-        self.is_caching = is_cached;
+        self.cached_share += (f64::from(is_cached) - self.cached_share) / SHARE_SEGMENTS;
         self.demand += 1.0;
         let spare = self.take_spare().or_else(|| self.take_blank());
         self.start(file, spare)
@@ -188,6 +191,12 @@ impl FilePool {
         let free_bytes = self.free_bytes(config) + self.len_of(BLANK).unwrap_or(0);
         let has_room = free_bytes > config.low_space_bytes + 2 * config.segment_bytes;
         self.demand >= BLANK_DEMAND && has_room
+    }
+
+    /// Whether the next blank is likely enough to be written through the page cache. A direct write must first
+    /// evict what was read.
+    pub fn is_caching(&self) -> bool {
+        self.cached_share >= LEAST_CACHED_SHARE
     }
 
     /// Whether to make a blank now.
@@ -284,5 +293,24 @@ impl FilePool {
             self.withdraw(oldest);
             self.doomed.insert(oldest);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blanks_are_not_cached_while_nearly_all_segments_are_written_directly() {
+        let cached_blanks = |one_in: u32| {
+            let mut pool = FilePool::new(BTreeMap::new(), BTreeMap::new(), 0);
+            let is_caching = |&number: &u32| {
+                pool.start_segment(FileName::Segment(number), number.is_multiple_of(one_in));
+                pool.is_caching()
+            };
+            (1..=100).filter(is_caching).count()
+        };
+        assert_eq!([1, 2, 3].map(cached_blanks), [100; 3]);
+        assert!(cached_blanks(15) < 20);
     }
 }
