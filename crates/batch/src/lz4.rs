@@ -1,5 +1,5 @@
-//! The lz4 frame format, around libraries' block codecs. The reference decoder is twice as fast as
-//! `lz4_flex`'s, whose encoder is quicker for small batches.
+//! The lz4 frame format, around libraries' block codecs. The reference decoder is quicker than
+//! `lz4_flex`'s, whose encoder is the quicker one for small batches.
 //!
 //! Libraries' frame readers allocate a whole block for each frame, which is many times the size of
 //! a typical batch. They also take linked blocks, which the Java client cannot read.

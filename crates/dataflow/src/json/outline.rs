@@ -1,6 +1,6 @@
 //! Checking that a text is a sound JSON object, and finding its names, with vector instructions.
 //!
-//! Values that nobody reads then cost little more than their bytes do.
+//! Values that nobody reads then cost little more than their bytes do. See journal/wide-events.md.
 
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u8x64};
