@@ -182,7 +182,7 @@ impl Job {
     /// A [grace](Job::grace) of `most`, of which the job promises only `least`. Its processes must
     /// [give up](crate::Shortage::shed_beyond) the rest when disks are short of room.
     ///
-    /// The checks and forecasts of disk space go by `least`.
+    /// The checks and forecasts of disk space go by `least`, and so does the warning of late events.
     pub fn grace_between(&mut self, least: Duration, most: Duration) {
         let graph = self.graph.borrow();
         graph.promised_grace.set(millis(least.min(most)));
@@ -204,7 +204,7 @@ impl Job {
         let events =
             Stream::new(self.graph.clone(), Watermark::behind(vec![clock.clone()]), vec![inlet]);
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
-        let meter = Rc::new(InputMeter::new(self.graph.borrow().grace.clone()));
+        let meter = Rc::new(InputMeter::new(self.graph.borrow().promised_grace.clone()));
         let inlet =
             source.into_inlet(bare_type, clock, meter, events.outlet.clone(), self.rejects.clone());
         if let Some(Idleness { saved, .. }) = &inlet.idleness {
