@@ -56,3 +56,25 @@ An enum would have needed a second type to keep the stored bytes.
 
 `simulate transactions` runs rival producers, sweepers, moves and backups under the usual faults. Its checker finds six planted bugs: a published abort, a skipped batch, a settler that outruns a move, an early answer, offsets that are too high, and a registration
 that does not fence. The broker's part is not in the simulator. It is tested request by request on real processes, and with the real clients.
+
+The tests with real clients found one bug in the rule against a late `EndTxn`. Connections were numbered at their first byte, so an old one that had been silent passed for the newest. They are now numbered when they are accepted.
+
+## What it costs
+
+A transaction takes six rounds of replication, whether it has 3 partitions or 50. With the Java client, the median was 60 ms for 3 partitions and 72 ms for 50, where a plain write took 10 and 12 ms.
+That was a debug build on an overloaded machine, with about 60 transactions each, so only the ratios mean anything. In an earlier study, also under load, Kafka 4.4 took 17 and 23 to 32 ms without `fsync`, and 54 and 139 to 172 ms with it, while one synced write to Tagline took 3 to 5 ms.
+
+## What is left
+
+Most urgent first.
+
+1. **Measure the billing job before and after.** Its path gained only a few branches, but nobody has timed it. There is no benchmark of transactions in `bench/` either.
+2. **Have them tested by somebody else.** The audit does not record transactions, the broker's part is not in the simulator, and the transaction suites of librdkafka and franz-go have not been run.
+   A restore in the middle of both a move and a commit has been played only in the simulator, where the test stands in for the controller.
+3. **Say why producers are refused.** A shard keeps room for the copies of its staged batches, and `status` does not call that disk full. Put the staged bytes in `ReplicaStatus`, and warn when they exceed the node's room.
+4. **Count publishing in the memory budgets.** Each slot that is being published holds a piece of 2 MiB and a read window of 1 MiB.
+5. **Let other edits pass a job that waits.** While a shard reports staged batches for a new job's output, none of its other edits is confirmed.
+6. **Report the transactions that a lossy recovery tears.** They are only logged.
+7. **Speed.** Opening the home beside the slots, and reading a slot beside the decision, would make four rounds of six. Staged batches and pieces use neither the value log nor deferred applying.
+8. **The second transaction protocol (KIP-890).** Until then, as in Kafka before it, a late `Produce` or `TxnOffsetCommit` of one transaction can land in the same producer's next.
+9. `DescribeProducers` lists only transactional producers, and `tagline_transactions` borrows the trait `Log` from `tagline_compaction`, which should move to a place that both can share.

@@ -78,6 +78,8 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
     page.gauge("replica_producer_table_percent", "At 100, new producers are refused", table);
     let refused = each(|it| it.counters.producers_refused);
     page.counter("replica_producers_refused", "Batches refused by a full table", refused);
+    let unsettled = level(|it| it.unsettled_transactions as u64);
+    page.gauge("replica_unsettled_transactions", "Those it coordinates, plus its slots", unsettled);
     let zombies = each(|it| it.counters.zombies_refused);
     page.counter("replica_zombies_refused", "Appends of replaced instances", zombies);
 }

@@ -6,6 +6,7 @@
 mod check;
 mod clients;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -40,6 +41,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let resumer = world.spawn(|link, _| clients::resume(link, setting.clone(), notes.clone()));
     let mut movers = Movers::new(&setting);
     let mut backup = None;
+    let mut moves_during_backup = BTreeMap::new();
 
     let mut nemesis = Nemesis::new(world);
     if world.rng.random_bool(0.6) {
@@ -62,6 +64,10 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
                 began,
             ));
         }
+        if backup.is_some_and(|(it, _)| world.client(it).outcome.is_none()) {
+            let moves = movers.running.iter().map(|(_, what)| (what.number, what.clone()));
+            moves_during_backup.extend(moves);
+        }
     }
     nemesis.calm_down(world)?;
     expect(world, "every producer, move and backup to end", |world| {
@@ -78,7 +84,8 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
         && let Some(Ok(backup)) = world.client(client).outcome.take()
     {
         world.trace.coverage.add("transactions: restored from a backup", 1);
-        let reading = read_restored(&backup, &setting, world.rng.random())?;
+        let moves = Vec::from_iter(moves_during_backup.into_values());
+        let reading = read_restored(&backup, moves, &setting, world.rng.random())?;
         verdict = verdict
             .and(evidence.judge(&reading, began).map_err(|it| format!("after a restore, {it}")));
     }
@@ -93,10 +100,23 @@ fn read_when_settled(world: &mut World, setting: &Setting) -> Result<Reading, Br
     Ok(reading.take().expect("it is done"))
 }
 
-fn read_restored(backup: &Backup, setting: &Setting, seed: u64) -> Result<Reading, Breach> {
+/// The backup may have caught any of `moves` half way. A controller would find those in its catalog and
+/// finish them, and until then their tags' transactions must wait.
+fn read_restored(
+    backup: &Backup,
+    moves: Vec<Move>,
+    setting: &Setting,
+    seed: u64,
+) -> Result<Reading, Breach> {
     let mut world =
         World::restored(backup, (3, 3), 0, seed).expect("a complete backup can be restored");
     world.spawn(|link, _| clients::sweep(link, setting.shards.clone()));
+    for what in moves {
+        let mover = world.launch(|it, seed| MovingClient::new(it, seed, what));
+        expect(&mut world, "a move to end after a restore", |it| {
+            it.client(mover).outcome.is_some()
+        })?;
+    }
     read_when_settled(&mut world, setting)
 }
 
