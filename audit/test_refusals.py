@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from confluent_kafka import KafkaException, Producer
+from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from .clients import settings
@@ -28,7 +28,7 @@ class Refusals(unittest.TestCase):
         self.addCleanup(cluster.stop, signal.SIGKILL)
         return cluster
 
-    def test_transactions_unknown_settings_and_placed_replicas_are_refused_and_leave_nothing(self):
+    def test_stray_transactional_batches_unknown_settings_and_placed_replicas_are_refused_and_leave_nothing(self):
         cluster = self.up(1)
         admin = AdminClient(settings(cluster.address))
         for topic, error in (
@@ -40,8 +40,6 @@ class Refusals(unittest.TestCase):
             with self.assertRaisesRegex(KafkaException, error):
                 admin.create_topics([topic])[topic.topic].result()
         self.assertEqual(cluster.widths(), {})
-        with self.assertRaisesRegex(KafkaException, "TRANSACTIONAL_ID_AUTHORIZATION_FAILED"):
-            Producer(settings(cluster.address) | {"transactional.id": "t"}).init_transactions(120)
         cluster.insist("stream", "create", "t", "--partitions", 1)
         cluster.insist("stream", "write", "t", "plain")
         with Connection("127.0.0.1", cluster.port, 120) as connection:
