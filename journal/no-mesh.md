@@ -1,6 +1,6 @@
 # Every node leads, and none talks to all
 
-**Decision.** A new cluster gets four shards a node up to 64 nodes, and one a node up to 256. A node that needs a second opinion asks a few fixed neighbours
+**Decision.** A new cluster gets four shards a node up to 64 nodes, and one a node up to 128. A node that needs a second opinion asks a few fixed neighbours
 (`controller/src/neighbours.rs`), and connections that fall out of use are closed.
 
 Figures are single runs of processes on one 32-core machine that other work kept at a load of 30 to 70, unless they say otherwise. Trust the counts, and not the times.
@@ -36,7 +36,8 @@ Figures are single runs of processes on one 32-core machine that other work kept
 | Four a node at every size | Every ledger hears from every first-stage shard, and the busiest [waits 0.2 ms for each](cells-and-push-limits.md). |
 | Two or three a node above 64 | A quarter are for later stages, so the busiest machine has the same share of the first stage as with one. |
 | One a node at every size | At 1,000 nodes that wait would be 150 ms. |
-| **Four up to 64, one up to 256, and then no more until cells fit** | From 65 to 85 nodes, the first stage has fewer machines than at 64. Above 256, some machines run only standbys. |
+| One a node up to 256 | Built first. It failed [on small machines](#on-250-machines). |
+| **Four up to 64, one up to 128, and then no more until cells fit** | From 65 to 85 nodes, the first stage has fewer machines than at 64. Above 128, some machines run only standbys. |
 
 ## Result
 
@@ -50,3 +51,25 @@ Figures are single runs of processes on one 32-core machine that other work kept
 Two hundred nodes with 200 shards got four cores of that machine, and had not settled after 70 s. They had opened 146,000 connections by then.
 Whether that is starvation, only separate machines can say. **The question for them:** do 250 machines of one core start within a minute, hold few connections, and bill rightly through
 the loss of a rack and of the controller? If so, do 1,000?
+
+## On 250 machines
+
+**They start and bill rightly, but one core is too little for the controller.** So 1,000 were not tried. These are single runs of `673fcdff` on virtual machines of one core, in ten racks.
+Their traffic goes through a tunnel that uses that core, and the busiest lost a third of their time to their hosts. Such a machine was full at about 5,000 packets a second each way.
+
+| | 250 shards | 81 shards | 81 shards, in format 21, which [relieves nobody for pauses](paused-machines.md) |
+| --- | --- | --- | --- |
+| `init` returned after | about 3 s | 5 s | 2.3 s |
+| `wait` returned after | not in 90 s | not in 60 s | 36 s |
+| The median idle node's connections | 19 | not counted | 15 |
+| Billing at 100,000 events/s | No verdict had come 20 s after the load's end. The control shard kept changing leaders, and its five nodes were too busy to answer `status`. | not run | Every answer was right. |
+
+In the first two runs, whichever node took the control shard was saturated by that, took itself for paused, and handed it on. That misfire has been fixed, but the runs were not repeated.
+So the first run does not show how much is due to its 250 shards, which also put data on the control shard's nodes. The default of 128 shards for this size has not been run.
+
+In the third run, the median charge took 32 ms, and each second's p99 was 110 to 285 ms. Then the controller's rack of 25 was cut off. Data shards had leaders within about a second, but **charges waited 14 s**.
+The control shard took 7 s to elect a leader, which we put down to the timeouts that its earlier false alarms had lengthened. The new controller took 2 s to start, and 4 s to give up the workers.
+Earlier, 250 workers that joined at once had kept the controller from answering for over 10 s, so that a first `job start` failed.
+
+What still grows with the square of the cluster is the catalog. Each node and worker that joins changes it, and the control shard's leader pushes each change to every node. A `push_interval` on those reads, or reading from
+its followers, is the next thing to try. Clients that hang up on a slow control node and dial again made 130 connections a second to it. A saturated control node also still calls its disk slow.

@@ -26,6 +26,7 @@ About 2/N of all charges pass any one machine, so the worst machine sets the p99
 - A pause counts for at most 250 ms, so one or two never suffice.
 - Most peers must be five times better, so nothing moves when all are slow. Idle workers take no reading, and do not count as healthy.
 - At most a quarter are relieved.
+- Pauses on a machine of one or two cores are excused while it is full. We had left that out, and [among 250 such machines](no-mesh.md#on-250-machines) each controller in turn gave up its lead for its own load.
 - False alarms lengthen the controller's patience only if they are of different workers. A second one of the same worker puts that worker aside instead.
 
 ## Result

@@ -68,14 +68,15 @@ pub(crate) fn control_replicas<'a>(data: usize, racks: impl Iterator<Item = &'a 
 /// three of each node's shards for its first stage, and one for the later ones.
 ///
 /// But every receiver of a shuffle hears from every first-stage shard, and the busiest waits longer
-/// for each. So beyond 256 nodes there are no more shards, until there are enough nodes to give each
-/// shard a *cell* of three to itself, and five to the control shard.
+/// for each. And the controller's machine needs ever more of its time for beats. So beyond 128 nodes
+/// there are no more shards, until there are enough nodes to give each shard a *cell* of three to
+/// itself, and five to the control shard.
 pub fn default_shards(nodes: usize) -> u16 {
     if (8..=64).contains(&nodes) {
         return 4 * nodes as u16;
     }
     let cells = nodes.saturating_sub(5) / 3;
-    nodes.clamp(4, 256).max(cells).min(ShardId::MAX.0.into()) as u16
+    nodes.clamp(4, 128).max(cells).min(ShardId::MAX.0.into()) as u16
 }
 
 /// The control shard and so many data shards on these founders: each shard's replicas on as many

@@ -35,6 +35,12 @@ impl PauseMeter {
         }
     }
 
+    /// Forgets the pauses so far, because the machine is [full](crate::net::CpuTime::is_small_and_full_since)
+    /// of its own work.
+    pub fn excuse(&mut self) {
+        self.paused_ms = 0.0;
+    }
+
     /// About the time for which it was paused in the last two seconds.
     pub fn paused_ms(&self) -> u16 {
         self.paused_ms as u16

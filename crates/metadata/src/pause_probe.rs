@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tagline_log::net::CpuTime;
 use tagline_log::pauses::PauseMeter;
 
 const PERIOD: Duration = Duration::from_millis(25);
@@ -13,6 +14,8 @@ const PERIOD: Duration = Duration::from_millis(25);
 pub(crate) struct PauseProbe {
     meter: PauseMeter,
     due: Option<Duration>,
+    /// The machine's CPU time and when it was read, while there are pauses.
+    cpu_time: Option<(Duration, CpuTime)>,
 }
 
 impl PauseProbe {
@@ -24,6 +27,19 @@ impl PauseProbe {
                 .then_some(now + PERIOD);
         }
         self.due
+    }
+
+    /// Excuses the pauses on a small machine that is full. It asks the kernel, so only a driver calls it.
+    pub fn look_at_cpu(&mut self, now: Duration) {
+        if self.meter.paused_ms() < PERIOD.as_millis() as u16 / 2 {
+            self.cpu_time = None;
+        } else if self.cpu_time.is_none_or(|(at, _)| now >= at + CpuTime::PERIOD)
+            && let Some(reading) = CpuTime::read()
+            && let Some((_, before)) = self.cpu_time.replace((now, reading))
+            && reading.is_small_and_full_since(before)
+        {
+            self.meter.excuse();
+        }
     }
 
     pub fn paused_ms(&self) -> Option<u16> {

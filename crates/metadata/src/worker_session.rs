@@ -165,6 +165,7 @@ impl WorkerSession {
         let start = Self::epoch();
         let mut attendant = Self::new(start.elapsed(), worker);
         while !reports.is_closed() && !attendant.may_go(start.elapsed()) {
+            attendant.pauses.look_at_cpu(start.elapsed());
             let alarm = start + attendant.poll(start.elapsed(), &mut session);
             tokio::select! {
                 biased;

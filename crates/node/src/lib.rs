@@ -286,7 +286,7 @@ impl Node {
     pub fn handle_tick(&mut self) {
         let cx = &mut self.context;
         cx.ticks += 1;
-        cx.health.pauses.handle_tick(cx.now.monotonic);
+        cx.health.pauses.handle_tick(cx.now.monotonic, cx.health.vitals.is_cpu_bound);
         cx.deferred_answers.release(|to, it| cx.push_limiter.send(to, it, &mut cx.outputs));
         let share = (cx.tuning.replay_bytes_per_second as f64 * TICK.as_secs_f64()) as i64;
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use tagline_log::NodeId;
 use tagline_log::net::CpuTime;
@@ -22,11 +23,6 @@ const MAX_LOOKUPS: usize = 16;
 const SILENT_ROUNDS_TO_LOOK: [u64; 6] = [3, 4, 6, 10, 20, 60];
 /// Clients count as served for this long after a request.
 const SERVING_ROUNDS: u64 = 60;
-/// On a machine with more cores than this, a disk's thread seldom waits long for one.
-const SMALL_MACHINE_CORES: usize = 2;
-/// Such a machine is short of CPU while it has less than this share to spare, over so many rounds.
-const BUSY_SPARE_SHARE: f64 = 0.3;
-const CPU_ROUNDS: u64 = 3;
 /// Withheld CPU time is a mean over so many readings, because hosts that are well withhold it in bursts too.
 const WITHHELD_READINGS: usize = 10;
 
@@ -38,7 +34,7 @@ pub(crate) struct LinkMonitor {
     clients: ClientContact,
     /// The last readings, oldest first.
     cpu_times: VecDeque<CpuTime>,
-    is_small_machine: bool,
+    cpu_read_at: Instant,
     ticks: u64,
 }
 
@@ -55,9 +51,15 @@ impl LinkMonitor {
             tracing::warn!(%error, "cannot read TCP's counters, so packet loss will go unnoticed");
         });
         let (peers, clients, cpu_times) = Default::default();
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get());
-        let (kernel, is_small_machine) = (kernel.ok(), cores <= SMALL_MACHINE_CORES);
-        Self { kernel, peers, connections, clients, cpu_times, is_small_machine, ticks: 0 }
+        Self {
+            kernel: kernel.ok(),
+            peers,
+            connections,
+            clients,
+            cpu_times,
+            cpu_read_at: Instant::now(),
+            ticks: 0,
+        }
     }
 
     /// Notes which connection is now the live one to `peer`.
@@ -76,16 +78,16 @@ impl LinkMonitor {
             self.look_at_clients();
             node.handle_client_contact(self.clients);
         }
-        if self.ticks.is_multiple_of(CPU_ROUNDS * PERIOD_TICKS)
-            && let Some(now) = CpuTime::read()
-        {
-            self.look_at_cpu(now, node);
+        // By the clock, because a node that is short of CPU misses ticks.
+        if self.cpu_read_at.elapsed() >= CpuTime::PERIOD {
+            self.cpu_read_at = Instant::now();
+            CpuTime::read().into_iter().for_each(|now| self.look_at_cpu(now, node));
         }
     }
 
     fn look_at_cpu(&mut self, now: CpuTime, node: &mut Node) {
-        if let Some(&before) = self.cpu_times.back().filter(|_| self.is_small_machine) {
-            node.handle_cpu_shortage(now.spare_share_since(before) < BUSY_SPARE_SHARE);
+        if let Some(&before) = self.cpu_times.back() {
+            node.handle_cpu_shortage(now.is_small_and_full_since(before));
         }
         self.cpu_times.push_back(now);
         if self.cpu_times.len() > WITHHELD_READINGS

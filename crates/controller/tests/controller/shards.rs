@@ -266,7 +266,7 @@ fn the_control_shard_stays_at_three_where_five_would_put_a_majority_on_one_rack(
 
 #[test]
 fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_all_racks() {
-    for nodes in [773_u32, 1000] {
+    for nodes in [389_u32, 1000] {
         // Each rack's nodes are numbered in a row.
         let rack = |id: u32| (id - 1) * 8 / nodes;
         let founder = |id| format!("{id}=host:{id}@{}", rack(id)).parse().unwrap();
@@ -287,8 +287,8 @@ fn by_default_a_node_of_a_large_cluster_has_one_replica_and_the_leaders_are_on_a
 }
 
 #[test]
-fn by_default_every_node_of_up_to_256_is_preferred_as_a_leader_so_that_its_machine_runs_tasks() {
-    for nodes in [3_u32, 8, 33, 50, 64, 65, 100, 256] {
+fn by_default_every_node_of_up_to_128_is_preferred_as_a_leader_so_that_its_machine_runs_tasks() {
+    for nodes in [3_u32, 8, 33, 50, 64, 65, 100, 128] {
         let founder = |id| format!("{id}=host:{id}@{}", id % 4).parse().unwrap();
         let founders: Vec<InitialNode> = (1..=nodes).map(founder).collect();
         let topology = genesis(&founders, default_shards(founders.len()), 3).unwrap();

@@ -1,5 +1,13 @@
 //! How much CPU the machine has to spare, by the kernel's counts.
 
+use std::sync::LazyLock;
+use std::time::Duration;
+
+/// On a machine with more cores than this, a thread seldom waits long for one.
+const SMALL_MACHINE_CORES: usize = 2;
+/// Such a machine is short of CPU while it has less than this share to spare.
+const BUSY_SPARE_SHARE: f64 = 0.3;
+
 /// The machine's CPU time so far, in the kernel's ticks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CpuTime {
@@ -12,6 +20,9 @@ pub struct CpuTime {
 }
 
 impl CpuTime {
+    /// The least time between two readings that are compared. The kernel counts in steps of 10 ms.
+    pub const PERIOD: Duration = Duration::from_millis(300);
+
     /// The present counts, unless the kernel does not tell.
     pub fn read() -> Option<Self> {
         let text = std::fs::read_to_string("/proc/stat").ok()?;
@@ -29,6 +40,15 @@ impl CpuTime {
         let withheld = self.withheld.saturating_sub(before.withheld);
         let spare = self.idle.saturating_sub(before.idle).saturating_sub(withheld);
         spare as f64 / self.total.saturating_sub(before.total).max(1) as f64
+    }
+
+    /// Whether the machine is small, and has had next to no CPU to spare since `before`. Its processes then
+    /// delay each other, and would do so on any machine like it to which their work was moved.
+    pub fn is_small_and_full_since(self, before: Self) -> bool {
+        static IS_SMALL: LazyLock<bool> = LazyLock::new(|| {
+            std::thread::available_parallelism().map_or(1, usize::from) <= SMALL_MACHINE_CORES
+        });
+        *IS_SMALL && self.spare_share_since(before) < BUSY_SPARE_SHARE
     }
 
     /// How much of the time that was asked for since `before` the host has withheld. A machine counts as

@@ -71,7 +71,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "FOUNDERS")]
     create: Vec<InitialNode>,
     /// With --create: how many data shards [default: one for each founder and at least 4, four
-    /// for each of 8 to 64 founders, and beyond 256 founders 256 or one for every three]
+    /// for each of 8 to 64 founders, and beyond 128 founders 128 or one for every three]
     #[arg(long, requires = "create")]
     shards: Option<u16>,
     /// With --create: copies of each shard [default: 3, or 1 with fewer founders]
