@@ -10,6 +10,7 @@ use rand_distr::Zipf;
 use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
 use tagline_stream::Partitioner;
 
+use crate::binary::Serializer;
 use crate::thread::{START_MS, Thread};
 
 /// The events of a turn come in at least this many batches.
@@ -24,6 +25,7 @@ pub type Recipe = fn(&mut Load, usize, u64) -> (&'static str, String);
 
 pub struct Load {
     recipe: Recipe,
+    serializer: Option<Serializer>,
     rng: SmallRng,
     /// Samples of the ranks of 9,000 advertisers.
     ranks: Vec<u16>,
@@ -33,11 +35,12 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn new(recipe: Recipe, partitions: u32) -> Self {
+    pub fn new(recipe: Recipe, partitions: u32, serializer: Option<Serializer>) -> Self {
         let (mut rng, law) =
             (SmallRng::seed_from_u64(1), Zipf::new(9_000.0, 1.1).expect("positive"));
         Self {
             recipe,
+            serializer,
             ranks: (0..1 << 19).map(|_| rng.sample::<f64, _>(law) as u16).collect(),
             rng,
             ids: vec![Default::default(); partitions as usize],
@@ -49,16 +52,18 @@ impl Load {
         for left in (0..events).rev() {
             let ts = START_MS + (now - crate::EVENT_PERIOD * left).as_millis() as u64;
             let (stream, value) = (self.recipe)(self, partition as usize, ts);
+            let binary = self.serializer.as_mut().map(|it| it.encode(thread, stream, &value));
+            let value = binary.unwrap_or(value.into_bytes());
             let batch =
                 self.batches.entry(stream).or_insert_with(|| BatchBuilder::new(Compression::Lz4));
-            batch.push(ts as i64, None, Some(value.as_bytes()));
+            batch.push(ts as i64, None, Some(&value));
             if left % events.div_ceil(PRODUCERS).max(PRODUCERS) > 0 {
                 continue;
             }
             for (stream, batch) in self.batches.iter_mut().filter(|(_, it)| !it.is_empty()) {
                 let (count, mut data) = (batch.count(), Vec::new());
                 batch.finish(None, &mut data);
-                if COLUMNAR_STREAMS.contains(stream) {
+                if COLUMNAR_STREAMS.contains(stream) && self.serializer.is_none() {
                     data = as_columns(&data);
                 }
                 thread.send(

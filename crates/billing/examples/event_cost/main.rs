@@ -8,7 +8,9 @@
 //! The job is `billing`, `visits` or `unpaid-orders`. Each partition gets 10,000 events in each simulated
 //! second, as it does at 2,000,000 events a second on 200 partitions. Only the time in turns and in
 //! making markers is counted. The digest of the output shows that two builds give the same results.
+//! With `FORMAT=avro` or `protobuf`, billing gets those, which are never stored as columns.
 
+mod binary;
 mod load;
 mod thread;
 #[expect(dead_code, reason = "only its job is needed")]
@@ -63,7 +65,9 @@ fn main() -> Result<(), &'static str> {
         params: params.iter().map(|&(name, value)| (name.into(), value.into())).collect(),
         ..JobSpec::default()
     };
-    let (mut thread, mut load) = (Thread::new(definition, &spec), Load::new(recipe, partitions));
+    let serializer = binary::Serializer::new(std::env::var("FORMAT").as_deref().unwrap_or("json").parse()?);
+    let (mut thread, mut load) =
+        (Thread::new(definition, &spec), Load::new(recipe, partitions, serializer));
     let (mut now, mut spent, mut events) = (Duration::ZERO, Duration::ZERO, 0);
     while now.as_secs() < seconds.into() {
         now += EVENT_PERIOD * turn_events;

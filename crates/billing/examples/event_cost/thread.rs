@@ -9,6 +9,7 @@ use tagline_dataflow::task::Task;
 use tagline_log::{Position, ShardId, Slice, SliceMeta, Stamp, Tag};
 use tagline_metadata::Job;
 use tagline_metadata::ticker::Reading;
+use tagline_stream::schema::{SchemaId, SchemaTexts};
 use tagline_stream::{Definition, JobSpec, Rehearsal};
 
 const SHARD: ShardId = ShardId::CONTROL;
@@ -31,6 +32,7 @@ struct Tail {
 
 pub struct Thread {
     pub job: Job,
+    pub schemas: FxHashMap<SchemaId, SchemaTexts>,
     readers: Vec<Reader>,
     tails: FxHashMap<Tag, Tail>,
     stamp: Stamp,
@@ -61,6 +63,7 @@ impl Thread {
         let (next_tick, output, markers, marker_bytes, rows, digest) = Default::default();
         Self {
             job,
+            schemas: FxHashMap::default(),
             readers,
             tails,
             stamp,
@@ -122,6 +125,9 @@ impl Thread {
             task.offer(*feed, std::mem::take(slices));
         }
         task.turn(now, &mut self.unpacker).expect("the input is sound");
+        if let Some(id) = task.schemas().wanted() {
+            task.schemas().learn(id, self.schemas.get(&id));
+        }
         while let Some(marker) = self.readers[index].task.poll_marker(now) {
             (self.stamp, self.markers) = (self.stamp.plus(1), self.markers + 1);
             for part in marker {
