@@ -56,8 +56,9 @@ A task must not reject a record because the registry is slow or down, since a re
 | Record each missing id in the registry | Garbage would fill a tag that is never trimmed. |
 | **The source stops at the record, and the worker asks a node** | Chosen. JSON costs one test of a byte, and the task's marker records the outcome. |
 
-An absence is valid only for records that were in the log when it was confirmed, so a task forgets absences when its feed gets new slices. A stream of unknown ids thus costs one question for each batch of slices.
-A JSON object behind an unknown id asks nothing, as in earlier releases. It is validated once for each id, because Avro can begin with `{` and end with `}`.
+An absence is valid only for records that were in the log when it was confirmed, so a task forgets absences when its feed gets new slices. At first each unknown id cost a question of its own, and one batch of 3,000 values with different ids delayed a charge by 13 s.
+So an answer now names the whole range of free ids around the one that was asked for. Clearing the cache when it was full also made a task look for ever through one slice with over 1,024 ids, so it is cleared only between slices.
+A JSON object behind an unknown id asks nothing, as in earlier releases. It is validated once for each id, because Avro can begin with `{` and end with `}`. The Avro of the numbers -62 and -63 is even valid JSON, so an empty object goes by its schema.
 
 The type of bare Protobuf is a stream's setting, but a job copies it into its parameters. A task that read the setting itself would decide differently after a takeover, and would need the catalog for any malformed record.
 

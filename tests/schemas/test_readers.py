@@ -101,6 +101,17 @@ class Readers(unittest.TestCase):
         self.assertEqual(rows, [{"id": 7, "h": 3, "tags": '["a"]', "total": -12.5}])
         self.assertTrue(cluster.run("stream", "read", "orders", "-K", "=").endswith("\n123=\n"))
 
+    def test_the_absence_of_the_ids_around_a_schema_does_not_hide_it(self) -> None:
+        cluster = self.start()
+        cluster.run("stream", "create", "clicks", "--partitions", "1")
+        cluster.run("sql", "-e", "CREATE TABLE clicks (click_id STRING); CREATE TABLE ids (id STRING); INSERT INTO ids SELECT * FROM clicks")
+        good = writer("protobuf", client(cluster.address), "clicks", CLICK)({"click_id": "c1"})
+        known = int.from_bytes(good[1:5], "big")
+        garbage = [b"\0" + it.to_bytes(4, "big") + good[5:] for it in range(known - 1500, known + 1501) if it != known]
+        produce(cluster.address, [("clicks", "", it, None) for it in [*garbage, good]])
+        self.assertEqual(wait_for("the row", lambda: objects(cluster.run("stream", "read", "ids"))), [{"id": "c1"}])
+        self.assertEqual(len(cluster.records("ids-rejects")), len(garbage))
+
     def test_sql_reads_debeziums_avro(self) -> None:
         cluster = self.start()
         cluster.run("stream", "create", "shops", "--partitions", "1")

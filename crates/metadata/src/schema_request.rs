@@ -1,5 +1,6 @@
 //! How readers of streams get schemas: they ask any node, whose agent passes the question to its registry.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +37,8 @@ pub struct SchemaQuery {
     pub name: SchemaName,
     /// The user who asks. The node sets it, whatever that user has sent.
     pub user: Option<String>,
+    /// When the record that names it was logged, if that is known. The schema was registered before then.
+    pub logged_ms: Option<u64>,
 }
 
 /// What a node's registry says.
@@ -43,8 +46,8 @@ pub struct SchemaQuery {
 pub enum SchemaAnswer {
     /// The schema, with its number.
     Found(u32, SchemaTexts),
-    /// It had not been registered when the question was asked.
-    Absent,
+    /// It had not been registered when the question was asked. Nor had any id in the range, if one is given.
+    Absent(Option<RangeInclusive<SchemaId>>),
     /// The user may see none of its subjects.
     Forbidden,
     /// Why the node cannot tell just now.
@@ -82,6 +85,9 @@ pub enum SchemaLookupError {
     Refused(String),
 }
 
+/// What [`SchemaAnswer::Found`] or [`SchemaAnswer::Absent`] has.
+type FoundOrAbsent = Result<(u32, SchemaTexts), Option<RangeInclusive<SchemaId>>>;
+
 /// Asks a cluster's nodes for schemas.
 #[derive(Clone)]
 pub struct SchemaClient {
@@ -100,7 +106,26 @@ impl SchemaClient {
         &self,
         name: SchemaName,
     ) -> Result<Option<(u32, SchemaTexts)>, SchemaLookupError> {
-        let request = Request::Schema(SchemaQuery { name, user: self.user.clone() });
+        self.ask(name).await.map(Result::ok)
+    }
+
+    /// Adds the registry's answer about an id to `schemas`, and gives the schema if there is one.
+    pub async fn learn(
+        &self,
+        schemas: &mut Schemas,
+        id: SchemaId,
+    ) -> Result<Option<SchemaTexts>, SchemaLookupError> {
+        let answer = self.ask(SchemaName::Id(id)).await?;
+        match &answer {
+            Ok((_, texts)) => schemas.learn(id, Some(texts)),
+            Err(absent) => schemas.learn_absence(absent.clone().unwrap_or(id..=id)),
+        }
+        Ok(answer.ok().map(|it| it.1))
+    }
+
+    async fn ask(&self, name: SchemaName) -> Result<FoundOrAbsent, SchemaLookupError> {
+        let request =
+            Request::Schema(SchemaQuery { name, user: self.user.clone(), logged_ms: None });
         let admin = Admin::new(self.admin.client().with_patience(SCHEMA_PATIENCE));
         let mut cause = "no node answers".to_owned();
         let attempts = async {
@@ -113,7 +138,7 @@ impl SchemaClient {
                         .await
                         .is_ok_and(|it| it.format() < REGISTRY_FORMAT)
                 {
-                    return Ok(None);
+                    return Ok(Err(Some(SchemaId::Id(0)..=SchemaId::Guid([u8::MAX; 16]))));
                 }
                 let mut nodes = Vec::from_iter(topology.nodes.keys().copied());
                 let first = rand::random_range(0..nodes.len().max(1));
@@ -121,9 +146,9 @@ impl SchemaClient {
                 for node in nodes {
                     match admin.ask(node, &request).await {
                         Some(Reply::Schema(SchemaAnswer::Found(id, texts))) => {
-                            return Ok(Some((id, texts)));
+                            return Ok(Ok((id, texts)));
                         }
-                        Some(Reply::Schema(SchemaAnswer::Absent)) => return Ok(None),
+                        Some(Reply::Schema(SchemaAnswer::Absent(ids))) => return Ok(Err(ids)),
                         Some(Reply::Schema(SchemaAnswer::Forbidden)) => {
                             return Err(SchemaLookupError::Forbidden);
                         }
@@ -150,10 +175,7 @@ impl SchemaClient {
             match read(schemas) {
                 Ok(read) => return Ok(Ok(read)),
                 Err(Unread::Bad(reason)) => return Ok(Err(reason)),
-                Err(Unread::Wants(id)) => {
-                    let found = self.get(SchemaName::Id(id)).await?;
-                    schemas.learn(id, found.as_ref().map(|it| &it.1));
-                }
+                Err(Unread::Wants(id)) => _ = self.learn(schemas, id).await?,
             }
         }
     }

@@ -1,12 +1,13 @@
 //! What the registry holds, and the entries of its log. A copy of it is cheap.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tagline_log::Stamp;
-use tagline_schema::{Format, Parsed, Source};
+use tagline_schema::{Format, Parsed, SchemaId, Source};
 
 use crate::compatibility::Level;
 use crate::error::{RegistryError, Result};
@@ -160,6 +161,30 @@ impl Contents {
         self.ids.get(digest).copied()
     }
 
+    /// All between the schemas before and after an id or a guid that no schema has.
+    pub fn free_ids_around(&self, id: SchemaId) -> RangeInclusive<SchemaId> {
+        match id {
+            SchemaId::Id(id) => {
+                let first = self.schemas.range(..id).next_back().map_or(0, |it| it.0 + 1);
+                let last = self.schemas.range(id..).next().map_or(u32::MAX, |it| it.0 - 1);
+                SchemaId::Id(first)..=SchemaId::Id(last)
+            }
+            SchemaId::Guid(guid) => {
+                let first = self
+                    .ids
+                    .range(..guid)
+                    .next_back()
+                    .map_or(0, |it| u128::from_be_bytes(*it.0) + 1);
+                let last = self
+                    .ids
+                    .range(guid..)
+                    .next()
+                    .map_or(u128::MAX, |it| u128::from_be_bytes(*it.0) - 1);
+                SchemaId::Guid(first.to_be_bytes())..=SchemaId::Guid(last.to_be_bytes())
+            }
+        }
+    }
+
     /// The subjects that have or had the schema.
     pub fn subjects_of(&self, id: u32) -> impl Iterator<Item = &str> {
         let uses = self.uses.range((id, String::new())..).take_while(move |it| it.0 == id);
@@ -273,5 +298,34 @@ pub fn type_name(format: Format) -> &'static str {
         Format::Avro => "AVRO",
         Format::Protobuf => "PROTOBUF",
         Format::Json => "JSON",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_of_free_ids_ends_just_before_the_next_schema() {
+        let (mut contents, guid) =
+            (Contents::default(), |number: u32| u128::from(number).to_be_bytes());
+        for id in [3, 4, 9] {
+            let (text, references) = Default::default();
+            let schema =
+                Schema { format: Format::Avro, text, references, digest: guid(id), guid: guid(id) };
+            contents.apply(Change::AddSchema { id, schema: Arc::new(schema), is_imported: true });
+        }
+        for (id, first, last) in [(0, 0, 2), (5, 5, 8), (8, 5, 8)] {
+            assert_eq!(
+                contents.free_ids_around(SchemaId::Id(id)),
+                SchemaId::Id(first)..=SchemaId::Id(last)
+            );
+            let [id, first, last] = [id, first, last].map(|it| SchemaId::Guid(guid(it)));
+            assert_eq!(contents.free_ids_around(id), first..=last);
+        }
+        assert_eq!(
+            contents.free_ids_around(SchemaId::Id(99)),
+            SchemaId::Id(10)..=SchemaId::Id(u32::MAX)
+        );
     }
 }

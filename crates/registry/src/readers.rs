@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tagline_metadata::{Catalog, Right, SchemaAnswer, SchemaName, SchemaRequest};
+use tagline_metadata::{Catalog, Right, SchemaAnswer, SchemaName, SchemaQuery, SchemaRequest};
 use tagline_schema::{SchemaId, SchemaTexts};
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -44,7 +44,7 @@ pub async fn serve(
         } else if let Ok(place) = Arc::clone(&places).try_acquire_owned() {
             let desk = Arc::clone(&desk);
             tokio::spawn(async move {
-                let answer = desk.find(&caller, &request.query.name).await;
+                let answer = desk.find(&caller, &request.query).await;
                 request
                     .answer(answer.unwrap_or_else(|it| SchemaAnswer::Unknown(format!("{it:#}"))));
                 drop(place);
@@ -54,7 +54,8 @@ pub async fn serve(
 }
 
 impl Desk {
-    async fn find(&self, caller: &Caller, name: &SchemaName) -> anyhow::Result<SchemaAnswer> {
+    async fn find(&self, caller: &Caller, query: &SchemaQuery) -> anyhow::Result<SchemaAnswer> {
+        let name = &query.name;
         if matches!(name, SchemaName::Latest(subject) if !caller.may_see(subject)) {
             return Ok(SchemaAnswer::Forbidden);
         }
@@ -72,10 +73,14 @@ impl Desk {
         };
         match (show(&contents, caller, id), follower) {
             // The schema may also have gained a subject that the caller can see.
-            (SchemaAnswer::Absent | SchemaAnswer::Forbidden, Some(follower)) => {
-                let copied = follower.copy(&self.store, name).await?;
+            (SchemaAnswer::Absent(_) | SchemaAnswer::Forbidden, Some(follower)) => {
+                let copied = follower.copy(&self.store, name, query.logged_ms).await?;
                 Ok(show(&self.store.copy(), caller, copied.or(id)))
             }
+            (SchemaAnswer::Absent(_), None) => Ok(SchemaAnswer::Absent(match name {
+                SchemaName::Id(id) => Some(contents.free_ids_around(*id)),
+                SchemaName::Latest(_) | SchemaName::Offered(..) => None,
+            })),
             (answer, _) => Ok(answer),
         }
     }
@@ -129,7 +134,7 @@ fn number_of(contents: &Contents, id: SchemaId) -> Option<u32> {
 
 fn show(contents: &Contents, caller: &Caller, id: Option<u32>) -> SchemaAnswer {
     let Some((id, schema)) = id.and_then(|id| Some((id, contents.schemas.get(&id)?))) else {
-        return SchemaAnswer::Absent;
+        return SchemaAnswer::Absent(None);
     };
     if !caller.may_see_schema(contents, id) {
         return SchemaAnswer::Forbidden;

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use serde::de::IgnoredAny;
@@ -85,6 +86,7 @@ impl FromStr for BareType {
 pub struct Schemas {
     known: BTreeMap<SchemaId, Result<Decoder, String>>,
     absent: BTreeSet<SchemaId>,
+    absent_ranges: Vec<RangeInclusive<SchemaId>>,
     /// Unknown ids that have come before valid JSON. Later objects after them are not validated again.
     before_json: BTreeSet<SchemaId>,
 }
@@ -101,12 +103,21 @@ impl Schemas {
         }
     }
 
+    /// Takes the answer that no id in this range has a schema. Garbage then costs few questions, whatever its ids.
+    pub fn learn_absence(&mut self, ids: RangeInclusive<SchemaId>) {
+        match ids.start() == ids.end() {
+            true => _ = self.absent.insert(*ids.start()),
+            false => self.absent_ranges.push(ids),
+        }
+    }
+
     /// Call this before reading records that may have been logged since the registry answered.
     #[inline]
     pub fn forget_absences(&mut self) {
         if !self.absent.is_empty() {
             self.absent.clear();
         }
+        self.absent_ranges.clear();
         // At any other time, a reader that looks through its records again could lose what it has just learned.
         if self.known.len() >= MAX_KEPT {
             self.known.clear();
@@ -118,7 +129,10 @@ impl Schemas {
             Some(Ok(decoder)) => Ok(decoder),
             Some(Err(why)) => Err(Unread::Bad(format!("the schema {id} cannot be used: {why}"))),
             // Big-endian numbers begin like a frame with this id, which no schema has.
-            None if self.absent.contains(&id) || id == SchemaId::Id(0) => {
+            None if id == SchemaId::Id(0)
+                || self.absent.contains(&id)
+                || self.absent_ranges.iter().any(|it| it.contains(&id)) =>
+            {
                 Err(Unread::Bad(format!("the schema {id} is not in the registry")))
             }
             None => Err(Unread::Wants(id)),
@@ -364,6 +378,19 @@ mod tests {
         assert_eq!(read(&mut reader, &mut schemas, value), Err(Unread::Wants(ID)));
         schemas.learn(ID, Some(&SchemaTexts::new(Format::Protobuf, CLICK)));
         assert_eq!(read(&mut reader, &mut schemas, value), Ok(Some(r#"{"cpc":5}"#.into())));
+    }
+
+    #[test]
+    fn one_answer_covers_a_range_of_ids_until_there_are_new_records() {
+        let mut schemas = Schemas::default();
+        let is_wanted = |schemas: &Schemas| {
+            [4, 5, 9, 10]
+                .map(|it| matches!(schemas.decoder(SchemaId::Id(it)), Err(Unread::Wants(_))))
+        };
+        schemas.learn_absence(SchemaId::Id(5)..=SchemaId::Id(9));
+        assert_eq!(is_wanted(&schemas), [true, false, false, true]);
+        schemas.forget_absences();
+        assert_eq!(is_wanted(&schemas), [true; 4]);
     }
 
     #[test]

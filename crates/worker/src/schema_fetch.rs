@@ -1,5 +1,6 @@
 //! Getting the schema that a task waits for. Nodes are asked in turn until one can tell, however long that takes.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tagline_dataflow::task::Task;
@@ -20,7 +21,8 @@ pub(super) struct SchemaFetch {
     call: Option<CallId>,
     /// When to ask another node.
     retry_at: Duration,
-    answer: Option<Option<SchemaTexts>>,
+    /// The schema, or else the ids that have none.
+    answer: Option<Result<SchemaTexts, RangeInclusive<SchemaId>>>,
     /// Why the last node could not tell.
     cause: String,
 }
@@ -28,9 +30,10 @@ pub(super) struct SchemaFetch {
 impl SchemaFetch {
     /// Gives the task what has come for it. Call this before its turn.
     pub fn deliver(fetch: &mut Option<Self>, task: &mut Task) {
-        if let Some(Self { id, answer: Some(texts), .. }) = fetch.take_if(|it| it.answer.is_some())
-        {
-            task.schemas().learn(id, texts.as_ref());
+        match fetch.take_if(|it| it.answer.is_some()).and_then(|it| Some((it.id, it.answer?))) {
+            Some((id, Ok(texts))) => task.schemas().learn(id, Some(&texts)),
+            Some((_, Err(absent))) => task.schemas().learn_absence(absent),
+            None => {}
         }
     }
 
@@ -60,8 +63,11 @@ impl SchemaFetch {
         fetch.call.take().into_iter().for_each(|call| link.cancel(call));
         let nodes = &link.session.topology().nodes;
         let turn = (link.task.index as usize + fetch.attempts) % nodes.len().max(1);
-        let question =
-            encode(&Request::Schema(SchemaQuery { name: SchemaName::Id(id), user: None }));
+        let question = encode(&Request::Schema(SchemaQuery {
+            name: SchemaName::Id(id),
+            user: None,
+            logged_ms: task.schemas().logged.try_into().ok(),
+        }));
         fetch.call = nodes.keys().nth(turn).copied().map(|node| link.ask(node, question));
         (fetch.attempts, fetch.retry_at) = (fetch.attempts + 1, now + SCHEMA_PATIENCE);
     }
@@ -76,8 +82,10 @@ impl SchemaFetch {
             None
         };
         self.answer = match reply {
-            Some(Reply::Schema(SchemaAnswer::Found(_, texts))) => Some(Some(texts)),
-            Some(Reply::Schema(SchemaAnswer::Absent)) => Some(None),
+            Some(Reply::Schema(SchemaAnswer::Found(_, texts))) => Some(Ok(texts)),
+            Some(Reply::Schema(SchemaAnswer::Absent(ids))) => {
+                Some(Err(ids.unwrap_or(self.id..=self.id)))
+            }
             Some(Reply::Schema(SchemaAnswer::Unknown(cause))) => (self.cause = cause, None).1,
             _ => None,
         };

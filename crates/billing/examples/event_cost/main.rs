@@ -65,7 +65,8 @@ fn main() -> Result<(), &'static str> {
         params: params.iter().map(|&(name, value)| (name.into(), value.into())).collect(),
         ..JobSpec::default()
     };
-    let serializer = binary::Serializer::new(std::env::var("FORMAT").as_deref().unwrap_or("json").parse()?);
+    let serializer =
+        binary::Serializer::new(std::env::var("FORMAT").as_deref().unwrap_or("json").parse()?);
     let (mut thread, mut load) =
         (Thread::new(definition, &spec), Load::new(recipe, partitions, serializer));
     let (mut now, mut spent, mut events) = (Duration::ZERO, Duration::ZERO, 0);

@@ -75,7 +75,7 @@ impl<T> SourceIntake<T> {
         };
         let decoded =
             binary.decode(step.schemas.of_feed(), &mut self.decode, message, cap.clocks());
-        decoded.map_err(|id| step.schemas.wait_for(id)).ok()
+        decoded.map_err(|id| step.schemas.wait_for(id, message.logged)).ok()
     }
 
     fn timed(&self, mut decoded: Decoded<T>) -> Decoded<T> {
@@ -223,7 +223,7 @@ impl<T: 'static> Intake for SourceIntake<T> {
                     match decoded {
                         Ok(decoded) => batch.add(decoded),
                         Err(id) => {
-                            step.schemas.wait_for(id);
+                            step.schemas.wait_for(id, logged);
                             break;
                         }
                     }

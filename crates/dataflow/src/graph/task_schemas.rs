@@ -4,8 +4,10 @@
 //! it was asked, which was after the record had been read from the log.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tagline_schema::{SchemaId, SchemaTexts, Schemas};
+use tagline_state::Time;
 
 use super::{InputGroup, OperatorContext};
 
@@ -17,6 +19,8 @@ pub struct TaskSchemas {
     /// The feed that is being read.
     feed: Option<InputGroup>,
     wanted: Option<SchemaId>,
+    /// When the record that wants it was logged.
+    pub logged: Time,
 }
 
 impl TaskSchemas {
@@ -33,6 +37,13 @@ impl TaskSchemas {
         }
     }
 
+    /// The same for the answer that no id in this range has a schema.
+    pub fn learn_absence(&mut self, ids: RangeInclusive<SchemaId>) {
+        if self.wanted.take_if(|it| ids.contains(it)).is_some() {
+            self.of_feed().learn_absence(ids);
+        }
+    }
+
     pub(crate) fn enter(&mut self, feed: InputGroup) {
         self.feed = Some(feed);
     }
@@ -45,8 +56,8 @@ impl TaskSchemas {
         self.by_feed.entry(self.feed.unwrap_or(InputGroup::Ordered)).or_default()
     }
 
-    pub(crate) fn wait_for(&mut self, id: SchemaId) {
-        self.wanted = Some(id);
+    pub(crate) fn wait_for(&mut self, id: SchemaId, logged: Time) {
+        (self.wanted, self.logged) = (Some(id), logged);
     }
 }
 

@@ -24,7 +24,7 @@ use crate::rights::Caller;
 use crate::store::{ControlShard, Store};
 
 /// One of a registry's servers may not know yet of a schema that another has just registered. So it is believed that
-/// there is none only this long after it first said so.
+/// there is none only this long after it first said so, or after the record with that id was logged.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
 /// No new schema's id is further than this above the highest that has been copied. Damaged records' ids mostly are.
 const PLAUSIBLE_LEAD: u32 = 10_000_000;
@@ -81,9 +81,12 @@ impl Follower {
         &self,
         store: &Store<ControlShard>,
         name: &SchemaName,
+        logged_ms: Option<u64>,
     ) -> anyhow::Result<Option<u32>> {
         let _turn = self.turns.acquire().await?;
-        let Some(mut root) = self.fetch_surely(&store.copy(), name).await? else { return Ok(None) };
+        let Some(mut root) = self.fetch_surely(&store.copy(), name, logged_ms).await? else {
+            return Ok(None);
+        };
         let id = match name {
             SchemaName::Id(SchemaId::Id(id)) => *id,
             SchemaName::Id(SchemaId::Guid(guid)) => {
@@ -129,7 +132,7 @@ impl Follower {
             Ok(registered) => registered.id,
             Err(refusal) => return Ok(Err(RegistryError::NotPermitted(refusal))),
         };
-        let copied = self.copy(store, &SchemaName::Id(SchemaId::Id(id))).await?;
+        let copied = self.copy(store, &SchemaName::Id(SchemaId::Id(id)), None).await?;
         copied
             .map(Ok)
             .context("the followed registry denies the schema that it has just registered")
@@ -139,7 +142,12 @@ impl Follower {
         &self,
         contents: &Contents,
         name: &SchemaName,
+        logged_ms: Option<u64>,
     ) -> anyhow::Result<Option<Fetched>> {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let age =
+            logged_ms.map_or(Duration::ZERO, |it| now.saturating_sub(Duration::from_millis(it)));
+        let settled_by_age = Instant::now() + SETTLING_TIME.saturating_sub(age);
         let highest = contents.schemas.keys().next_back().copied().unwrap_or(u32::MAX);
         let (path, doubtful) = match *name {
             SchemaName::Id(SchemaId::Id(id)) if i32::try_from(id).is_err() => return Ok(None),
@@ -163,7 +171,7 @@ impl Follower {
                 }
                 Said::NoPath => bail!("the followed registry does not know the path {path}"),
             }
-            match doubtful.map(|id| self.first_absence(id) + SETTLING_TIME) {
+            match doubtful.map(|id| settled_by_age.min(self.first_absence(id) + SETTLING_TIME)) {
                 Some(settled) if asked < settled => sleep_until(settled).await,
                 _ => return Ok(None),
             }

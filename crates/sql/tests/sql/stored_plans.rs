@@ -132,14 +132,14 @@ fn an_old_job_takes_the_deletions_that_it_took_before() {
 }
 
 #[test]
-fn a_new_job_is_not_resumed_with_another_key_format() {
+fn a_new_job_is_not_resumed_with_another_format() {
     let sql = |read: &str, written: &str| {
         format!(
             "CREATE TABLE t (k STRING PRIMARY KEY) {read}; CREATE TABLE r (k STRING PRIMARY KEY) {written}; INSERT INTO r SELECT k FROM t"
         )
     };
     let (job, option) = (spec(&sql("", "")), "WITH ('key.format' = 'json')");
-    for changed in [sql(option, ""), sql("", option)] {
+    for changed in [sql(option, ""), sql("", option), sql("", "WITH ('format' = 'protobuf')")] {
         let actions = Session::default().prepare(&changed).unwrap();
         assert!(matches!(&actions[..], [Action::Insert(it)] if !it.has_plan_of(&job.params)));
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tagline_batch::Record;
-use tagline_metadata::{Admin, SchemaClient, SchemaName, Stream};
+use tagline_metadata::{Admin, SchemaClient, Stream};
 use tagline_schema::{RecordReader, Schemas, Unread};
 use tagline_sql::LocalRun;
 
@@ -41,8 +41,7 @@ impl SchemaSupply {
             if let Err(Unread::Wants(id)) =
                 reader.identify(&mut self.schemas, bytes, record.headers())
             {
-                let texts = self.client.get(SchemaName::Id(id)).await?.map(|it| it.1);
-                self.schemas.learn(id, texts.as_ref());
+                let texts = self.client.learn(&mut self.schemas, id).await?;
                 texts.into_iter().for_each(|it| run.add_schema(id, it));
             }
         }
