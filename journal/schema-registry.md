@@ -62,6 +62,18 @@ A JSON object behind an unknown id asks nothing, as in earlier releases. It is v
 
 The type of bare Protobuf is a stream's setting, but a job copies it into its parameters. A task that read the setting itself would decide differently after a takeover, and would need the catalog for any malformed record.
 
+## What reading costs
+
+The goal was no more CPU than JSON, and billing's tasks miss it on the standard load. These are nanoseconds of CPU an event, from three alternating runs of `FORMAT=... event_cost billing 100 4 10`
+on a machine that was far too busy for exact figures. All three formats gave the same digest of the output.
+
+| JSON, as columns | Avro | Protobuf |
+| --- | --- | --- |
+| 846, 1,094, 1,040 | 1,354, 1,099, 1,240 | 1,602, 1,870, 1,425 |
+
+JSON has been parsed by the broker and arrives as columns, while binary records are decompressed and decoded one by one. So the log's nodes should spend less on them, which was not measured.
+The next steps are to recognise a known frame without looking for JSON and headers, and to store binary records as columns too.
+
 ## Outputs
 
 An output is written as JSON first, and then encoded by its schema. That is slower than encoding events directly, but one encoder serves serde's types and SQL's rows, whose upserts are kept as JSON anyway.
