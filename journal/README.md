@@ -85,8 +85,9 @@ A review names tests as they were then. Some have since been renamed or replaced
 | Page | Decision | What settled it |
 | --- | --- | --- |
 | [commit-path](commit-path.md) | A node sends before it applies, and writes jobs' input with direct I/O. | The p50 fell from 36.9 to 19.3 ms, of which the cached write-ahead log gives back about 3. |
-| [direct-wal](direct-wal.md) | A direct write-ahead log and io_uring stay optional. | A takeover took 778 ms with them, and 318 without. |
-| [log-threads](log-threads.md) | Leaders propose once a millisecond, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
+| [direct-wal](direct-wal.md) | A direct write-ahead log and io_uring are still an option, and are meant to become the default. | They save a fifth of the CPU. Takeovers take twice as long, unless the log is read back into the page cache. |
+| [log-threads](log-threads.md) | Leaders pace their rounds, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
+| [one-beat](one-beat.md) | Busy leaders propose together, every 2 ms, and share each node's sync. | 200,000 events/s took 2.6 cores instead of 3.9, and 0.9 ms longer. |
 | [broker-threads](broker-threads.md) | Urgent input is queued on the log's thread, and large requests go to a pool. | With 100 producers, the p99 fell from 179–627 ms to 146–160. |
 | [quick-acks-and-profiles](quick-acks-and-profiles.md) | TCP acknowledges librdkafka's requests at once, and a profile-guided build is offered. | With Nagle, the p99 falls from 27 to 17 ms. The build saves 13% of the CPU. |
 | [cost-of-a-request](cost-of-a-request.md) | Produce requests are read in place, and handled in rounds. | With 100 producers the p50 is 36 to 49 ms. No saving of CPU was shown. |

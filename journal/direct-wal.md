@@ -34,3 +34,22 @@ The copy also fills with what no takeover reads: published batches, the shards t
 The tests slow, hang or fail `fdatasync` and `pwrite`, by preloading or by `strace`. Instead of teaching each of them about io_uring, one preloaded library (`testbed/src/chaos/visible_ring.c`) holds each submission back
 until a thread has made those two calls on its file. With the ring in use, five cases of hung disks, the power cuts, `tagline chaos --sick` and the audit's `stall_fsyncs` and `fail_calls` passed.
 Setting `TAGLINE_IO_URING=1` runs any of them that way. CI does so only for the power cuts.
+
+## A third race, with reading back
+
+With [one beat](one-beat.md) there are fewer syncs, so we expected io_uring to gain too little to keep. **That was wrong, so it is not deleted.** We also built the read-back from the table above, as a trial:
+a thread asks the kernel to fetch each megabyte of the log once it is written, and no copy is kept in the process.
+
+These are single runs on 32 idle cores, with the beat, and every answer was right. Billing ran in the job's own shape at 2,000,000 events/s with `--attribution 10s --grace 2s`, and its figures are medians of 4 to 16 seconds.
+Recovery is `tagline bench recovery --after 12s --attribution 10s`.
+
+| write-ahead log | p50 / p99, ms | cores: nodes + workers | recovery, ms | the nodes' memory then, MiB |
+| --- | --- | --- | --- | --- |
+| cached, on threads | 15.1 / 26, 15.7 / 26 | 3.73 + 2.16, 3.14 + 2.16 | 308 | 675 |
+| direct, through io_uring | 13.4 / 25 | 2.28 + 1.92 | 625 | 2,320 |
+| the same, and read back | 14.5 / 22 | 2.53 + 2.18 | 344 | 678 |
+
+At 200,000 events/s, io_uring took 1.68 + 0.71 cores at 10.4 / 15 ms, against 1.88 + 0.75 at 10.9 / 16. Work that the kernel's own threads do for a ring is not in these figures.
+
+Reading back cures takeovers, and could replace the copy in memory. Its price is that the disk reads 160 MiB/s beside the 230 that it writes, which matters where both come from one allowance.
+It is not in the product yet, and the default is unchanged, because every test of a bad disk must first pass with the ring.

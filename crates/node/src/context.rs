@@ -19,6 +19,7 @@ use crate::interface::{ClientRequest, ConnectionId, Now, Output, ReadPurpose};
 use crate::paused_ages::PausedAges;
 use crate::peer::envelope::{Contents, Envelope};
 use crate::peer::message::PeerMessage;
+use crate::sync_gathering::SyncGathering;
 use crate::tuning::Tuning;
 
 /// A peer counts as there for this long after its last message.
@@ -53,6 +54,7 @@ pub(crate) struct Context {
     pub replay_allowance_bytes: i64,
     pub paused_ages: PausedAges,
     pub copy_pacer: CatchUpThrottle,
+    pub gathering: SyncGathering,
     /// The entries that followers have taken since the last flush, of which the store knows nothing.
     pub unflushed_entry_bytes: u64,
     pub(super) now: Now,

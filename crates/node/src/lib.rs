@@ -22,6 +22,7 @@ mod push_limit;
 mod read_index;
 mod replica;
 mod requests;
+mod sync_gathering;
 mod tuning;
 
 pub use backup::cold_copy::{CopiedDirectory, CopiedReplica};
@@ -145,6 +146,7 @@ impl Node {
             shuns_lead_until: 0,
             replay_allowance_bytes: 0,
             copy_pacer: Default::default(),
+            gathering: Default::default(),
             unflushed_entry_bytes: 0,
             now,
             running_time: Duration::ZERO,
@@ -277,6 +279,14 @@ impl Node {
         self.context.set_time(now);
     }
 
+    /// The monotonic time at which the node wants a flush even if nothing has happened. Ask after each
+    /// flush. There is none unless work is waiting, and without that flush the work waits for the next tick.
+    pub fn next_flush_at(&self) -> Option<Duration> {
+        let cx = &self.context;
+        let rounds = self.replicas.values().filter_map(|it| it.leadership()?.next_round_at(cx));
+        rounds.chain(cx.gathering.held_until(cx.time())).min()
+    }
+
     /// Changes [`Tuning::replay_bytes_per_second`].
     pub fn set_replay_rate(&mut self, bytes_per_second: u64) {
         self.context.tuning.replay_bytes_per_second = bytes_per_second;
@@ -379,8 +389,13 @@ impl Node {
 
     /// The disk is the slowest, so its work starts first.
     fn start_jobs(&mut self) {
-        while let Some(job) = self.context.store.poll_job() {
-            self.context.outputs.push_front(Output::Job(job));
+        let cx = &mut self.context;
+        let poll = match cx.gathering.held_until(cx.time()) {
+            Some(_) => Store::poll_read_job,
+            None => Store::poll_job,
+        };
+        while let Some(job) = poll(&mut cx.store) {
+            cx.outputs.push_front(Output::Job(job));
         }
     }
 

@@ -12,8 +12,11 @@ pub struct Tuning {
     /// Behind two entries, a third waits until it is within this of the size of all that are
     /// uncommitted. Beside so many bytes it would save little time, and each costs every replica.
     pub proposal_slack_bytes: usize,
-    /// A leader that is busy starts one round of entries in this time, unless none is in flight.
-    pub round_interval: Duration,
+    /// A leader that is busy starts one round of entries in this time. A longer one saves CPU, and
+    /// adds to each commit: see journal/one-beat.md.
+    pub beat: Duration,
+    /// The longest that writes wait after a beat for the entries of other shards.
+    pub gather_time: Duration,
     /// An entry takes no more operations once it is this large.
     pub proposal_bytes: usize,
     /// A publish of this much to one space gets an entry of its own, in a value log. Below it, the
@@ -51,7 +54,8 @@ impl Default for Tuning {
         Self {
             proposals_in_flight: 8,
             proposal_slack_bytes: 32 << 10,
-            round_interval: Duration::from_millis(1),
+            beat: Duration::from_millis(2),
+            gather_time: Duration::from_micros(600),
             proposal_bytes: 2 << 20,
             value_log_bytes: 40 << 10,
             near_round_trip: Duration::from_micros(400),
@@ -75,7 +79,8 @@ impl Tuning {
         Self {
             proposals_in_flight: 2,
             proposal_slack_bytes: 1 << 10,
-            round_interval: Duration::from_micros(500),
+            beat: Duration::from_micros(700),
+            gather_time: Duration::from_micros(250),
             proposal_bytes: 2 << 10,
             value_log_bytes: 100,
             near_round_trip: Duration::from_micros(400),

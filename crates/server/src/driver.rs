@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 
+use crate::alarm::Alarm;
 use crate::client_budget::{self, Holding, subscription_bytes};
 use crate::events::{DriverEvent, Presence, Question};
 use crate::helper_threads::{HelperThreads, LoadMeter, thread_cpu_time};
@@ -67,6 +68,7 @@ pub(crate) struct Driver {
     arrivals: mpsc::Receiver<DriverEvent>,
     done: mpsc::UnboundedReceiver<IoResult>,
     io: IoThreads,
+    alarm: Alarm,
     helpers: Arc<HelperThreads>,
     load_meter: LoadMeter,
     peers: Peers,
@@ -158,6 +160,7 @@ impl Driver {
             arrivals,
             done,
             io: IoThreads::start(&done_in, uses_io_uring)?,
+            alarm: Alarm::new()?,
             clients: FxHashMap::default(),
             last_connection: 0,
             written: Vec::new(),
@@ -177,6 +180,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => is_tick = true,
+                () = self.alarm.rung() => {}
                 () = self.io.ring_completed() => {}
                 Some(job) = self.done.recv() => done = Some(job),
                 _ = self.arrivals.recv_many(&mut arrivals, ARRIVALS) => {}
@@ -217,6 +221,7 @@ impl Driver {
         }
         self.node.flush();
         self.carry_out()?;
+        self.alarm.set(self.node.next_flush_at().map(|it| self.wiring.started + it));
         match self.helpers.has_sockets() {
             // They are still registered here, so it is this thread that must ask the kernel which are ready.
             true => tokio::task::yield_now().await,

@@ -1,5 +1,6 @@
 //! The sockets and threads around a log node.
 
+mod alarm;
 mod client_budget;
 mod driver;
 mod events;

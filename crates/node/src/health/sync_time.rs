@@ -30,6 +30,9 @@ impl SyncTime {
     /// Takes the store's marks. Call it whenever they may have moved.
     pub fn observe(&mut self, now: Duration, written: WriteSeq, synced: WriteSeq) {
         if let Some((_, since)) = self.running.take_if(|(mark, _)| *mark != synced) {
+            if now - since >= STALL {
+                tracing::warn!(ms = (now - since).as_millis(), "a sync of the disk was slow");
+            }
             let time = (now - since).as_secs_f64();
             self.sum += time;
             self.sum_of_squares += time * time;

@@ -58,8 +58,12 @@ pub(super) struct Process {
     started: Duration,
     /// By how much its monotonic clock has jumped since.
     jumped: Duration,
+    /// The monotonic time at which it last asked for a flush.
+    alarm: Option<Duration>,
     inbox: Vec<Input>,
     jobs: BTreeMap<u64, IoJob>,
+    /// How many group commits of its write-ahead log it has started.
+    log_writes: u64,
 }
 
 pub(super) enum Input {
@@ -149,8 +153,10 @@ impl World {
             node,
             started,
             jumped,
+            alarm: None,
             inbox,
             jobs,
+            log_writes: 0,
         });
         (host.life, host.is_powered, host.is_given_up) = (host.life + 1, true, false);
         self.note_twins(id);
@@ -219,6 +225,11 @@ impl World {
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         let term = |id| Some((self.node(id)?.leading().find(|&(it, _)| it == shard)?.1, id));
         self.nodes().filter_map(term).max().map(|(_, id)| id)
+    }
+
+    /// How many group commits of its write-ahead log a running node has started.
+    pub fn log_writes(&self, id: NodeId) -> u64 {
+        self.hosts[&id].process.as_ref().map_or(0, |process| process.log_writes)
     }
 
     /// A node's disk, to be harmed.
@@ -353,10 +364,11 @@ impl World {
     pub(super) fn run_node(&mut self, id: NodeId) {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         let (wall_ns, disk_delay) = (host.wall_ns(self.now), host.disk_delay);
-        let Some(Process { node, started, jumped, inbox, .. }) = &mut host.process else {
+        let Some(Process { node, started, jumped, alarm, inbox, .. }) = &mut host.process else {
             return;
         };
-        node.set_time(Now { monotonic: self.now - *started + *jumped, wall_ns });
+        let monotonic = self.now - *started + *jumped;
+        node.set_time(Now { monotonic, wall_ns });
         let (mut is_tick, times_before) = (false, Vec::from_iter(node.logged_times_ms()));
         for input in inbox.drain(..) {
             match input {
@@ -387,6 +399,11 @@ impl World {
                 self.lows.push((shard, logged_ms, self.now));
             }
         }
+        if let Some(time) = node.next_flush_at()
+            && alarm.replace(time) != Some(time)
+        {
+            self.schedule(time - monotonic, Event::Alarm(id));
+        }
 
         while let Some(output) = self.process(id).and_then(|process| process.node.poll_output()) {
             match output {
@@ -394,7 +411,9 @@ impl World {
                     let (serial, time) = (self.next_serial(), self.up_to(self.weather.disk_time));
                     let is_read = job.class() == IoClass::Read;
                     let time = time + self.hosts[&id].read_delay * u32::from(is_read);
-                    self.process(id).expect("it just ran").jobs.insert(serial, job);
+                    let process = self.process(id).expect("it just ran");
+                    process.log_writes += u64::from(job.class() == IoClass::Log);
+                    process.jobs.insert(serial, job);
                     self.schedule(time + disk_delay, Event::JobEnds(id, serial));
                 }
                 // The others are as good as late: a later job does their work, or the node does.

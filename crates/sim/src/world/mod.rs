@@ -73,9 +73,18 @@ pub enum Endpoint {
 enum Event {
     Tick(Endpoint),
     Wake(Endpoint),
+    /// The time has come at which a node asked for a flush.
+    Alarm(NodeId),
     JobEnds(NodeId, u64),
-    Envelope { from: Sender, to: NodeId, envelope: Box<Envelope> },
-    PeerLost { peer: NodeId, to: NodeId },
+    Envelope {
+        from: Sender,
+        to: NodeId,
+        envelope: Box<Envelope>,
+    },
+    PeerLost {
+        peer: NodeId,
+        to: NodeId,
+    },
     Requests(ConnectionId),
     Responses(ConnectionId),
 }
@@ -327,6 +336,7 @@ impl World {
                 }
                 self.trace.collect(self.now, party);
             }
+            Event::Alarm(node) => self.wake(node.into()),
             Event::JobEnds(node, job) => self.end_job(node, job),
             Event::Envelope { from, to, envelope } => self.deliver_envelope(&from, to, envelope),
             Event::PeerLost { peer, to } => self.tell_node(to, Input::PeerLost(peer)),

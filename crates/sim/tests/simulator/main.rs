@@ -4,6 +4,7 @@ mod asked_back;
 mod awaited_input;
 mod backups;
 mod barriers;
+mod beat;
 mod clean_stops;
 mod clock_jumps;
 mod clocks;

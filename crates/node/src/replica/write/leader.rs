@@ -1,5 +1,7 @@
 //! What a replica does only while it leads: it connects its [`Proposer`] to Raft and to its clients.
 
+use std::time::Duration;
+
 use raft::StateRole;
 use tagline_log::{Answer, NodeId, Operation, Query, Refusal, Stamp};
 use tagline_store::DiskSpace;
@@ -49,9 +51,18 @@ impl Leadership {
     pub fn is_quiet(&self) -> bool {
         self.proposer.is_quiet()
     }
+
+    /// When it will propose what now waits only for the next beat.
+    pub fn next_round_at(&self, cx: &Context) -> Option<Duration> {
+        self.proposer.next_round_at(cx)
+    }
 }
 
 impl Replica {
+    pub(crate) fn leadership(&self) -> Option<&Leadership> {
+        self.leadership.as_ref()
+    }
+
     /// `run_bytes` is as in [`ValidOperation`](tagline_log::validation::ValidOperation).
     pub fn handle_call(
         &mut self,
@@ -103,6 +114,9 @@ impl Replica {
             proposer.poll_entry(raft.raft.raft_log.last_index() + 1, &self.state, is_current, cx)
         {
             raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
+        }
+        if let Some(beat_at) = proposer.beat_started(cx.time()) {
+            cx.gathering.begin(beat_at, &cx.tuning);
         }
     }
 

@@ -106,10 +106,19 @@ impl Proposer {
         count < tuning.proposals_in_flight && (count < 2 || is_worthwhile || is_for_value_log)
     }
 
+    /// When it will propose what now waits only for the next beat.
+    pub fn next_round_at(&self, cx: &Context) -> Option<Duration> {
+        self.pacer.held_until(cx.time()).filter(|_| self.has_work() && self.has_room(&cx.tuning))
+    }
+
+    /// See [`RoundPacer::beat_started`].
+    pub fn beat_started(&self, now: Duration) -> Option<Duration> {
+        self.pacer.beat_started(now)
+    }
+
     fn start_round(&mut self, cx: &Context) -> bool {
-        let cannot_wait =
-            self.in_flight.is_empty() || self.queued_bytes >= cx.tuning.proposal_bytes;
-        self.pacer.admit(cx.time(), cx.tuning.round_interval, cannot_wait)
+        let is_full = self.queued_bytes >= cx.tuning.proposal_bytes;
+        self.pacer.admit(cx.now, cx.tuning.beat, is_full)
     }
 
     /// The space that the next operation publishes to, if it is large and has only that one.
@@ -167,6 +176,9 @@ impl Proposer {
         let left_out = self.admit(&mut operation, state, space, cx).ok_or(Refusal::DiskFull)?;
         let weight = weight(&operation, run_bytes, &cx.tuning);
         self.queued_bytes += weight;
+        if !self.is_quiet() {
+            self.pacer.note_overlap(cx.time(), cx.tuning.beat);
+        }
         if self.pause.must_hold(&operation, cx.time()) {
             self.pause.hold((asker, operation, weight, left_out));
         } else {

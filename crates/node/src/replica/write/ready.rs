@@ -68,6 +68,7 @@ impl Replica {
                 }
             }
             self.raft.mut_store().append(entries);
+            cx.gathering.note_entries(self.shard, cx.time());
         }
         if ready.must_sync() {
             mark = cx.store.written();

@@ -1,38 +1,67 @@
-//! How often a busy leader starts a round of entries.
+//! When a busy leader starts a round of entries.
 //!
 //! A round costs every replica packets, wake-ups and a sync, and every reader a wake-up, however little it
-//! carries. Unpaced, a node spends all of its time on ever smaller rounds, and commits then queue behind those.
-//! So while entries are in flight, rounds are limited by a token bucket, which a quiet shard never empties.
+//! carries. Unpaced, rounds take whatever CPU is free. So a busy leader starts one on each beat, which is a
+//! multiple of [`Tuning::beat`](crate::Tuning::beat) on the wall clock. Since all leaders have the same beats, their
+//! entries [share each node's sync](crate::sync_gathering).
 //!
-//! There is no timer. What is held goes with the next flush after it is due, and at the latest when the
-//! entries in flight have committed.
+//! The wall clock gives only the phase, and waits are timed by the monotonic clock. So a wrong one costs
+//! some sharing, and can neither stop rounds nor hasten them much.
+//!
+//! A leader is busy while operations arrive behind entries in flight. A lone client that waits for each
+//! answer has nobody to share with, and is never held.
 
 use std::time::Duration;
 
-/// How many rounds a leader that has been quiet may start in a row.
-const BURST_ROUNDS: u32 = 4;
+use crate::interface::Now;
+
+/// A leader counts as busy for so many beats after an operation has found an entry in flight.
+const BUSY_BEATS: u32 = 4;
+/// A round that starts within this part of a beat before the next counts for that one too.
+const MIN_GAP_DIVISOR: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct RoundPacer {
-    /// Each round adds one interval to this, and the bucket is full again when it has passed.
-    refilled_at: Duration,
+    busy_until: Duration,
+    /// The first beat after the last round.
+    next_beat: Duration,
     /// All entries that are proposed at this time are of one round.
     last_round_at: Option<Duration>,
+    /// The beat for which the last round was started, if the leader was busy.
+    last_beat: Option<Duration>,
 }
 
 impl RoundPacer {
-    /// Whether an entry may be proposed now. One that `cannot_wait` always may, but is counted too.
-    pub fn admit(&mut self, now: Duration, interval: Duration, cannot_wait: bool) -> bool {
-        if self.last_round_at == Some(now) {
+    /// Notes that an operation has arrived while an entry was in flight.
+    pub fn note_overlap(&mut self, now: Duration, beat: Duration) {
+        self.busy_until = now + beat * BUSY_BEATS;
+    }
+
+    /// The time before which no round starts, if that is still to come.
+    pub fn held_until(&self, now: Duration) -> Option<Duration> {
+        Some(self.next_beat).filter(|&it| now < it && now < self.busy_until)
+    }
+
+    /// The beat of the round that has started at this very time, if it is a busy leader's.
+    pub fn beat_started(&self, now: Duration) -> Option<Duration> {
+        self.last_beat.filter(|_| self.last_round_at == Some(now))
+    }
+
+    /// Whether an entry may be proposed now. One that `is_full` always may, and does not use up a beat.
+    pub fn admit(&mut self, now: Now, beat: Duration, is_full: bool) -> bool {
+        let time = now.monotonic;
+        if self.last_round_at == Some(time) {
             return true;
+        } else if self.held_until(time).is_some() {
+            return is_full;
         }
-        let (refilled_at, empty) =
-            (self.refilled_at.max(now) + interval, now + interval * BURST_ROUNDS);
-        let is_due = cannot_wait || refilled_at <= empty;
-        if is_due {
-            (self.refilled_at, self.last_round_at) = (refilled_at.min(empty), Some(now));
+        let mut wait = beat - Duration::from_nanos(now.wall_ns % beat.as_nanos() as u64);
+        if wait < beat / MIN_GAP_DIVISOR {
+            wait += beat;
         }
-        is_due
+        (self.next_beat, self.last_round_at) = (time + wait, Some(time));
+        self.last_beat = (time < self.busy_until).then(|| self.next_beat.saturating_sub(beat));
+        true
     }
 }
 
@@ -40,15 +69,46 @@ impl RoundPacer {
 mod tests {
     use super::*;
 
+    const BEAT: Duration = Duration::from_millis(2);
+
+    /// The times in the first 100 ms at which a leader that always has work starts a round, in µs.
+    fn rounds(is_busy: bool, wall_us: impl Fn(u64) -> u64) -> Vec<u64> {
+        let mut pacer = RoundPacer::default();
+        let starts = |&us: &u64| {
+            let now = Now { monotonic: Duration::from_micros(us), wall_ns: 1000 * wall_us(us) };
+            if is_busy {
+                pacer.note_overlap(now.monotonic, BEAT);
+            }
+            pacer.admit(now, BEAT, false)
+        };
+        (0..100_000).step_by(50).filter(starts).collect()
+    }
+
     #[test]
-    fn a_busy_leader_starts_one_round_each_interval_and_a_quiet_one_never_waits() {
-        let (mut pacer, interval) = (RoundPacer::default(), Duration::from_millis(1));
-        let mut admit =
-            |us, cannot_wait| pacer.admit(Duration::from_micros(us), interval, cannot_wait);
-        let rounds = (0..=100_000).step_by(50).filter(|&us| admit(us, false)).count();
-        assert_eq!(rounds, 100 + BURST_ROUNDS as usize);
-        assert!(admit(100_000, false), "a round can have several entries");
-        assert!(!admit(100_001, false) && admit(100_001, true));
-        assert!([110_000, 110_001, 110_002].into_iter().all(|us| admit(us, false)));
+    fn a_busy_leader_keeps_to_the_wall_clocks_beat_and_a_quiet_one_never_waits() {
+        let beats = Vec::from_iter((1300..100_000).step_by(2000));
+        assert_eq!(rounds(true, |us| us + 700)[1..], beats);
+        assert_eq!(rounds(false, |us| us + 700).len(), 2000);
+    }
+
+    #[test]
+    fn a_wall_clock_that_stands_still_runs_back_or_jumps_stops_no_round() {
+        let clocks: [fn(u64) -> u64; 4] =
+            [|_| 0, |_| 1999, |us| 1_000_000 - us, |us| us * us % 3_600_000_001];
+        for clock in clocks {
+            let rounds = rounds(true, clock);
+            let mut gaps = rounds.windows(2).map(|it| it[1] - it[0]);
+            assert!(rounds.len() > 40 && gaps.all(|it| (250..=2250).contains(&it)), "{rounds:?}");
+        }
+    }
+
+    #[test]
+    fn a_full_entry_does_not_wait_for_the_beat() {
+        let mut pacer = RoundPacer::default();
+        let at = |us| Now { monotonic: Duration::from_micros(us), wall_ns: 1000 * us };
+        pacer.note_overlap(Duration::ZERO, BEAT);
+        assert!(pacer.admit(at(0), BEAT, false) && pacer.admit(at(0), BEAT, false));
+        assert!(!pacer.admit(at(1), BEAT, false) && pacer.admit(at(1), BEAT, true));
+        assert_eq!(pacer.held_until(at(2).monotonic), Some(BEAT));
     }
 }
