@@ -1,6 +1,7 @@
 """Finds where the slow seconds of a run waited: in which step of a click's path, and for which thread, core or disk."""
 
 import contextlib
+import os
 import re
 import statistics
 import threading
@@ -24,13 +25,34 @@ def metrics_address(pid: int) -> str:
     return arguments[arguments.index("--listen") + 1]
 
 
+class SyncProbe(threading.Thread):
+    """Overwrites and syncs one block of its own, to show how long the disk keeps an outsider waiting."""
+
+    def __init__(self, seconds: range, file: Path) -> None:
+        super().__init__(daemon=True)
+        self.seconds = seconds
+        self.file = file
+        self.longest_ms: defaultdict[int, float] = defaultdict(float)
+
+    def run(self) -> None:
+        with self.file.open("wb") as file:
+            while (began := time.time()) < self.seconds[-1]:
+                os.pwrite(file.fileno(), bytes(4096), 0)
+                os.fdatasync(file.fileno())
+                ended = time.time()
+                for second in range(int(began) - self.seconds[0], int(ended) - self.seconds[0] + 1):
+                    self.longest_ms[second] = max(self.longest_ms[second], 1000 * (ended - began))
+                time.sleep(1 / POLLS_PER_SECOND)
+
+
 class Tracer(threading.Thread):
     """Reads counters at each second from `start` on. In between, it looks for busy threads that the kernel has blocked."""
 
-    def __init__(self, start: int, seconds: int, processes: dict[str, list[int]], disk: Path) -> None:
+    def __init__(self, start: int, seconds: int, processes: dict[str, list[int]], disk: Path, folder: Path) -> None:
         super().__init__(daemon=True)
         self.seconds = range(start, start + seconds + 1)
         self.disk = disk / "stat"
+        self.probe = SyncProbe(self.seconds, folder / "probe")
         self.addresses = [metrics_address(pid) for pid in processes["workers"]]
         self.threads = {
             thread: kind
@@ -43,6 +65,7 @@ class Tracer(threading.Thread):
         self.blocked: defaultdict[int, Counter[str]] = defaultdict(Counter)
 
     def run(self) -> None:
+        self.probe.start()
         # A process that has died is reported by the caller.
         with contextlib.suppress(OSError):
             for second in self.seconds:
@@ -81,6 +104,7 @@ class Tracer(threading.Thread):
                 for name, counter in ((kind, "ran"), (f"{kind[0]}.sys", "kernel"), (f"{kind[0]}.wait", "queued")):
                     waits[name] = max((rise[it, counter] / 1e7 for it, its in self.threads.items() if its == kind), default=0)
             waits |= {"stolen": rise["stolen"], "MiB": second["disk_mib"], "depth": rise["disk"] / 1000}
+            waits["probe"] = self.probe.longest_ms[second["second"]]
             second["waits"] = {name: round(value, 1) for name, value in waits.items()}
             second["blocked"] = {place: polls * 1000 // POLLS_PER_SECOND for place, polls in self.blocked[second["second"]].most_common()}
 

@@ -55,3 +55,15 @@ So the miss stands where three replicas share such a disk. In production each ha
 - That the spell in run B was a build being written out. One had ended exactly ten minutes before. Then run D had the same spell with no such build.
 - That a window caused the 893 ms of run A. One did close a second earlier, and its 150 MB will have added to it. But the spell had begun, and lasted half a minute more.
   The other windows of that run cost 50 ms at most.
+
+## The probe again, on a quiet host
+
+Later runs of 130 s had several seconds with a p99 of 130 to 520 ms, and a disk queue of 4 to 7. So we ran the probe beside 2,000,000 events/s, and had nodes log every disk job of 15 ms or more.
+**Those stalls did not come** in two runs of 49 and 38 s with `--attribution 10s`, whose worst seconds had 71 and 63 ms. Their cause is therefore still open. Short runs rewrite little, and use few new blocks.
+
+- In the twelve slowest seconds the probe waited 6 ms at most, and no write of any log took 15 ms. So the disk made none of them.
+- In four of the six in the wide shape, the load itself was 12 to 29 ms late.
+- In five of the six in the job's own shape, a node took 120 to 170 ms to fill the page cache for its next segment. That usually takes about 20 ms, so the host was probably slow to supply fresh memory.
+  No commit waits for that job, so this is only a correlation. A [direct log](direct-wal.md) has no such job, and its worst second was 34 ms, in one run of 20 s.
+
+`bench/billing --timeline` now runs the probe, and a node logs each sync of 100 ms or more.
