@@ -38,3 +38,5 @@ added a node in 4.5 s and drained one in 6.2 s, with every answer right. **It ha
 - Copied slices still go through the write-ahead log, in front of markers, and not to a value log.
 - A node that is neither the source nor the copier cannot ask for less, although it may share a disk or a switch with them.
 - A large copy that its shard is waiting for is paced too. That can cost it about a second and a half.
+
+The floor, the rates and the test of strain on this page were replaced when replicas began to [follow first](following-first.md).

@@ -25,3 +25,6 @@ They now count once, which `a_copy_with_many_requests_out_turns_to_another_peer_
 **One busy partition.** A tag is copied a page at a time, so more requests did nothing for a shard whose growth is in one tag. The window is now shared among as many requests as the tags allow,
 and a single tag gets all of it in one page. `a_copy_gains_on_that_shard_although_all_its_writes_go_to_one_tag` shows it. A first try capped a page at 32 times its usual size, and that test still failed.
 Fetching ranges of one tag side by side was not built: a restart takes a tag's newest slice for how far it is complete.
+
+**The race is gone in format 22.** A replica now [follows first](../following-first.md), so what it has to copy only shrinks. The expected failure became
+`a_replica_catches_up_with_a_shard_that_grows_faster_than_it_can_be_copied`. The window and the floor remain for halted replicas, and for clusters in format 21.

@@ -60,7 +60,12 @@ pub(crate) enum ReadPurpose {
     Seek(ClientRequest, Tag),
     Last(ClientRequest),
     /// For a peer's request with this id. The read begins at these trim points, later than was asked.
-    Copy(NodeId, u64, Vec<(Tag, tagline_log::Stamp)>),
+    Copy {
+        peer: NodeId,
+        id: u64,
+        trims: Vec<(Tag, tagline_log::Stamp)>,
+        is_backfill: bool,
+    },
     Backup(ClientRequest),
     /// A search for what is intact within a damaged range.
     Salvage(SliceRange),

@@ -350,7 +350,12 @@ impl Store {
             syncs: self.logs.all().map(|log| log.syncs).sum(),
             segments: self.folder.extents.len() as u64,
             tables: self.table_set.tables().len() as u64,
-            damaged_ranges: self.shards.present.values().map(|it| it.gaps.len() as u64).sum(),
+            damaged_ranges: self
+                .shards
+                .present
+                .values()
+                .map(|it| it.gaps.iter().count() as u64)
+                .sum(),
         }
     }
 

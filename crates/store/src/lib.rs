@@ -25,6 +25,7 @@ mod direct_write;
 mod disk;
 mod engine;
 mod file_reuse;
+mod gaps;
 mod index_entry;
 mod inspect;
 mod interface;

@@ -340,7 +340,7 @@ impl Store {
                     Gap { tag, after, through }.within(tail.trimmed, tail.held)
                 })
                 .collect();
-            shard.gaps.extend(&gaps);
+            gaps.iter().for_each(|&gap| shard.gaps.push(gap));
             shard.doubts.extend(gaps.iter().filter_map(|&gap| Some((kept_table?, gap))));
             gaps
         };

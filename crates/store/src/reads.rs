@@ -98,7 +98,7 @@ impl Question {
                 check_trims(shard, tags)?;
                 // What lies before a gap is served; a read that can get no further fails.
                 let first_gap = |&(tag, after): &(Tag, Stamp)| {
-                    let gaps = shard.gaps.iter().filter(|gap| gap.tag == tag);
+                    let gaps = shard.gaps.of(tag);
                     gaps.filter_map(|gap| Some(gap.within(after, through)?.after)).min()
                 };
                 match tags.iter().filter_map(first_gap).min().filter(|_| stops_at_gaps) {
@@ -202,8 +202,7 @@ impl Store {
         let mut snapshot = Snapshot { tenancy: shard.tenancy, runs, filed, tables, through };
         let (mut needs, mut gaps) = (WriteSeq::default(), Vec::new());
         for (tag, after) in tags {
-            let own_gaps = shard.gaps.iter().filter(|gap| gap.tag == tag);
-            gaps.extend(own_gaps.filter_map(|gap| gap.within(after, through)));
+            gaps.extend(shard.gaps.of(tag).filter_map(|gap| gap.within(after, through)));
             let Some(tail) = shard.tails.0.get(&tag).filter(|it| after < it.held.min(through))
             else {
                 continue;

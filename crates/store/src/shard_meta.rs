@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tagline_log::{LogEnd, ShardId, Spaces, Stamp, StoredSnapshot, Tag};
 
+use super::gaps::Gaps;
 use super::index_entry::{self, IndexEntry};
 use super::page::Place;
 use super::wal_frame::{Head, RaftSummaries, RaftSummary};
@@ -121,7 +122,7 @@ pub(super) struct Shard {
     pub retired: Spaces,
     /// None of them reaches below its tag's trim point. Each is reported once, and mended by
     /// itself.
-    pub gaps: Vec<Gap>,
+    pub gaps: Gaps,
     /// Those of the gaps that are [doubts](super::unreadable), each with the table that may still have its slices.
     pub doubts: Vec<(u32, Gap)>,
     /// Former gaps, each with the number of the first cut that covers the slices that filled it.
@@ -142,7 +143,7 @@ impl Shard {
             gap.after = if gap.tag == tag { gap.after.max(through) } else { gap.after };
             gap.after < gap.through
         };
-        self.gaps.retain_mut(shrink);
+        self.gaps.retain_of(tag, shrink);
         self.doubts.retain_mut(|(_, gap)| shrink(gap));
         rises
     }
@@ -151,7 +152,7 @@ impl Shard {
     /// they may stand for the very slices that were imported to fill this one.
     pub fn close_gap(&mut self, reported: Gap) -> Option<Gap> {
         let left = reported.within(self.trimmed(reported.tag), Stamp::MAX)?;
-        self.gaps.remove(self.gaps.iter().position(|&gap| gap == left)?);
+        self.gaps.remove(left).then_some(())?;
         if let Some(at) = self.doubts.iter().position(|it| it.1 == left) {
             self.doubts.remove(at);
         }
@@ -161,7 +162,7 @@ impl Shard {
     pub fn retire(&mut self, spaces: &Spaces) {
         self.retired = self.retired.union(spaces);
         self.tails.0.retain(|&tag, _| !spaces.has(tag));
-        self.gaps.retain(|gap| !spaces.has(gap.tag));
+        self.gaps.retain_tags(|tag| !spaces.has(tag));
         self.doubts.retain(|(_, gap)| !spaces.has(gap.tag));
     }
 
@@ -253,7 +254,13 @@ impl Shards {
             Head::Pointer { shard, end, kind, address, len } => {
                 self.admit(shard).log.append(end, kind, Place::at(FileName::Segment, address, len));
             }
-            Head::Ballot(shard, ballot) => self.admit(shard).log.ballot = ballot,
+            Head::Ballot(shard, ballot) => {
+                let shard = self.admit(shard);
+                shard.log.ballot = ballot;
+                if !data.is_empty() {
+                    shard.add_uncopied(data);
+                }
+            }
             Head::Topology => self.topology = Some(Bytes::copy_from_slice(data)),
             Head::Import { shard, tag, mark } => {
                 self.items.fetch_add(1, Relaxed);

@@ -36,12 +36,8 @@ impl Shard {
     /// The gaps that are not doubts.
     pub fn lasting_gaps(&self) -> Vec<Gap> {
         let mut gaps = self.gaps.clone();
-        for (_, doubt) in &self.doubts {
-            if let Some(at) = gaps.iter().position(|gap| gap == doubt) {
-                gaps.remove(at);
-            }
-        }
-        gaps
+        self.doubts.iter().for_each(|&(_, doubt)| _ = gaps.remove(doubt));
+        gaps.iter().collect()
     }
 
     /// Makes a doubt of a gap that is about to be added, if it only narrows doubts down.
@@ -95,7 +91,7 @@ impl Store {
 
     fn is_in_doubt(&self, loss: &Loss) -> bool {
         let shards = self.shards.present.values().filter(|it| it.tenancy == loss.tenancy);
-        shards.flat_map(|shard| &shard.gaps).any(|&gap| loss.overlaps(gap))
+        shards.flat_map(|shard| shard.gaps.iter()).any(|gap| loss.overlaps(gap))
     }
 
     /// Ends the doubts about tables that have been replaced, or have nothing live left.

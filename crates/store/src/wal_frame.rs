@@ -33,6 +33,7 @@ pub(super) enum Head {
         end: LogEnd,
         kind: u8,
     },
+    /// From format 22 on, the data may be ranges of slices that the replica has yet to copy.
     Ballot(ShardId, DurableRaftState),
     /// The data is the topology.
     Topology,

@@ -17,8 +17,8 @@ pub(super) struct StartOffsetCheck {
     questions: Vec<Question>,
     /// The first offsets of the partitions whose last homes have answered.
     starts: Vec<(Tag, u64)>,
-    /// A partition whose first slice follows records that were given up.
-    broken: Option<Tag>,
+    /// The partitions whose first slices follow records that were given up.
+    broken: Vec<Tag>,
 }
 
 struct Question {
@@ -43,7 +43,7 @@ impl StartOffsetCheck {
             slices,
             questions: firsts.into_iter().map(ask).collect(),
             starts: Vec::new(),
-            broken: None,
+            broken: Vec::new(),
         }
     }
 
@@ -62,7 +62,7 @@ impl StartOffsetCheck {
             question.expired_below = question.expired_below.max(info.expired_below);
             let Some(next) = info.moved_to else {
                 if question.first_lost.is_some_and(|lost| lost < question.first) {
-                    self.broken = Some(question.tag);
+                    self.broken.push(question.tag);
                 }
                 self.starts.push((question.tag, question.expired_below));
                 self.questions.swap_remove(at);
@@ -77,10 +77,15 @@ impl StartOffsetCheck {
         self.questions.is_empty()
     }
 
-    /// The slices, unless taking them would skip records that have not expired.
+    /// The slices, unless taking them would skip records that have not expired, and whose loss the job has not accepted.
     pub fn finish(self, task: &mut Task) -> Result<Vec<Slice>, TaskError> {
         self.starts.into_iter().for_each(|(tag, offset)| task.note_first_offset(tag, offset));
-        self.broken.map_or(Ok(self.slices), |tag| Err(TaskError::GivenUp(task.name_of(tag))))
+        let is_accepted = |tag| {
+            let first = self.slices.iter().find(|slice| slice.tag == tag);
+            first.is_some_and(|it| Some(it.mark.offset) <= task.accepted_losses_end(tag))
+        };
+        let broken = self.broken.into_iter().find(|&tag| !is_accepted(tag));
+        broken.map_or(Ok(self.slices), |tag| Err(TaskError::GivenUp(task.name_of(tag))))
     }
 
     pub fn close(self, link: &mut TaskSession<'_>) {

@@ -20,7 +20,7 @@ pub(super) struct Pace {
 impl Pace {
     pub fn new(max_bytes_per_second: u64) -> Self {
         Self {
-            pacer: CatchUpThrottle::default(),
+            pacer: CatchUpThrottle::beginning_at(max_bytes_per_second / FLOOR_DIVISOR),
             max_bytes_per_second,
             ticks: 0,
             floor_debt_bytes: 0,

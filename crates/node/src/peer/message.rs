@@ -57,6 +57,9 @@ pub(crate) enum Message {
         past: Option<CommitPoint>,
         /// How often to double the usual size of a page.
         doublings: u8,
+        /// The size of the page instead, if it is for a [backfill](crate::replica::repair::backfill).
+        #[serde(with = "tagline_log::FieldSince::<22>")]
+        page_bytes: Option<u32>,
     },
     /// None if the sender cannot serve the request at present.
     Copied {
@@ -117,7 +120,8 @@ pub(crate) enum Message {
     Needed,
     /// To a replica that asked for slices or trims: the shard has gone on without this entry.
     RuledOut(CommitPoint),
-    /// In place of a page of one tag: the sender needs those slices itself, up to `through`.
+    /// In place of a page of one tag: the sender needs those slices itself, up to `through`. To a backfill,
+    /// it says only that the sender cannot read the next slices of some tag.
     Lacks {
         id: u64,
         through: Stamp,
@@ -272,6 +276,9 @@ pub(crate) struct RaftMessage {
     pub entries: Vec<Entry>,
     /// In the answer to a candidate, the disk that votes.
     pub voter: Option<DiskId>,
+    /// Whether the sender [lacks old slices](crate::replica::repair::copying_followers) that it has yet to copy.
+    #[serde(with = "tagline_log::FieldSince::<22>")]
+    pub is_copying: bool,
 }
 
 fn entries_in_place<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Entry>, D::Error> {
@@ -312,6 +319,7 @@ impl RaftMessage {
             is_transfer: message.context == raft::CAMPAIGN_TRANSFER,
             entries: message.take_entries().iter().map(to_stored).collect(),
             voter: is_vote.then_some(disk),
+            is_copying: false,
         })
     }
 

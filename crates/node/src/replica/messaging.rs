@@ -57,13 +57,19 @@ impl Replica {
                 }
             }
             Message::Copy { id, past, tags, .. } if !self.confirms_past(from, past, cx) => {
-                let lack = self.copier.tell_of_lack(id, &tags);
+                let lack = self.tell_of_lack(id, &tags, cx);
                 self.send(from, lack.unwrap_or(Message::Copied { id, page: None }), cx)
             }
-            Message::Copy { id, tags, through, doublings, .. } => {
-                self.serve_copy(from, id, tags, through, doublings, cx)
+            Message::Copy { id, tags, through, doublings, page_bytes, .. } => {
+                self.serve_copy((from, id), tags, through, (doublings, page_bytes), cx)
+            }
+            Message::Copied { id, page } if self.backfill.awaits(id) => {
+                self.handle_backfill_page(page, cx)
             }
             Message::Copied { id, page } => self.handle_copied(id, page, cx),
+            Message::Lacks { id, .. } if self.backfill.awaits(id) => {
+                self.backfill.handle_lack(&mut cx.copy_pacer)
+            }
             Message::Lacks { id, through } => self.copier.handle_lack(from, id, through),
             Message::WhichIncarnation(node) => {
                 self.send(from, Message::IncarnationOf(node, self.rejoin.incarnation_of(node)), cx)
@@ -107,11 +113,18 @@ impl Replica {
             Message::Wake => self.wake(),
             Message::Needed => self.handle_needed(cx),
             Message::Raft(message) => {
-                let voter = message.voter;
+                let (voter, is_copying) = (message.voter, message.is_copying);
                 if let Some(mut message) = message.unpack(from, cx.me)
                     && self.check_disks(&message, voter, cx)
                 {
                     self.drop_backlog_if_full(&mut message, cx);
+                    if self.is_newcomer_out_of_room(cx) {
+                        message.entries.clear();
+                    }
+                    if let Some(leadership) = &mut self.leadership {
+                        let committed = self.raft.raft.raft_log.committed;
+                        leadership.copying.handle_message(&mut message, is_copying, committed);
+                    }
                     if message.msg_type == MessageType::MsgHeartbeatResponse {
                         self.writes.note_heartbeat_answer(from, cx);
                     }
@@ -166,7 +179,11 @@ impl Replica {
             MessageType::MsgSnapshot => {
                 Message::Snapshot { term: message.term, checkpoint: self.checkpoint() }
             }
-            _ => Message::Raft(RaftMessage::pack(message, self.disk)?),
+            _ => {
+                let mut packed = RaftMessage::pack(message, self.disk)?;
+                packed.is_copying = self.is_backfilling();
+                Message::Raft(packed)
+            }
         };
         Some((to, self.letter(to, message)))
     }

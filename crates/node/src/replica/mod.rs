@@ -31,6 +31,7 @@ use disk_full::incomplete_replicas::IncompleteReplicas;
 use leadership::Elections;
 use read::subscriptions::Subscriptions;
 use rejoin::Rejoin;
+use repair::backfill::Backfill;
 use repair::catch_up::ReplicaFetcher;
 use repair::consistency_check::ConsistencyCheck;
 use repair::halt::Halted;
@@ -53,6 +54,7 @@ pub(crate) struct Replica {
     proposal_age: clock::reader::ProposalAge,
     subscriptions: Subscriptions,
     copier: ReplicaFetcher,
+    backfill: Backfill,
     room: DiskAdmission,
     wholeness: IncompleteReplicas,
     comparison: ConsistencyCheck,
@@ -116,6 +118,7 @@ impl Replica {
             proposal_age: Default::default(),
             subscriptions: Subscriptions::new(shard),
             copier: ReplicaFetcher::new(incarnation),
+            backfill: Backfill::new(incarnation),
             room: DiskAdmission::default(),
             wholeness: IncompleteReplicas::default(),
             comparison: ConsistencyCheck::new(cx),
@@ -125,6 +128,7 @@ impl Replica {
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);
         }
+        replica.resume_backfill(cx);
         replica.trim_store(cx);
         // The store may have acted on trims that are still to be applied again.
         let committed = ballot.committed.map_or(LogEnd::default(), |it| it.end);
@@ -158,6 +162,7 @@ impl Replica {
         }
         self.tick_leadership(cx);
         self.copier.handle_tick();
+        self.tick_backfill(cx);
         self.confirm_snapshot(cx);
         self.skip_needless_repairs(cx);
         self.search_damage(cx);
@@ -180,6 +185,7 @@ impl Replica {
         self.note_warmth();
         self.check_past(cx);
         self.copy(cx);
+        self.ask_for_backfill_page(cx);
         self.announce_leadership(cx);
         self.serve_readers(cx);
     }
@@ -250,6 +256,7 @@ impl Replica {
             StateRole::Leader => Role::Leader,
             _ if self.is_stranded() => Role::Stranded,
             _ if self.is_behind() && !self.is_disk_hung(cx) => Role::CatchingUp,
+            _ if self.is_backfilling() => Role::CatchingUp,
             _ if self.is_caught_up() && !self.copier.is_catching_up() => Role::Follower,
             _ => Role::CatchingUp,
         };
@@ -265,7 +272,9 @@ impl Replica {
             applied: self.applied.index,
             changed_index: self.writes.changed_index(),
             waiting_for: self.waiting_for(cx),
-            damaged: self.copier.damaged() + usize::from(cx.store.has_pending_imports(self.shard)),
+            damaged: self.copier.damaged()
+                + self.backfill.ranges()
+                + usize::from(cx.store.has_pending_imports(self.shard)),
             producer_table_percent: self.state.producer_table_percent(),
             unsettled_transactions: self.state.transactions.unsettled(),
             halt: self.halted.as_ref().map(|halted| halted.reason),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tagline_log::recovery::{Order, Plan};
-use tagline_log::{NodeId, ShardId, Tag, offset_floor};
+use tagline_log::{NodeId, ShardId, SliceRange, Tag, offset_floor};
 
 use crate::check::{Verdict, require};
 use crate::history::{Audit, Sent};
@@ -20,6 +20,8 @@ pub(super) struct Allowance {
     /// A moment at which every replica had all that was acknowledged, and each shard's last entry then.
     level: (Duration, BTreeMap<ShardId, u64>),
     shards: BTreeMap<ShardId, ShardAllowance>,
+    /// The slices that plans have named as lost. The rest of their records may be kept. This excuses no loss.
+    given_up: Vec<(ShardId, SliceRange)>,
     /// Since when no node has been running that a recovery gave up.
     closed_at: Duration,
 }
@@ -44,6 +46,7 @@ impl Allowance {
             do_lost_nodes_run: false,
             level,
             shards: BTreeMap::new(),
+            given_up: Vec::new(),
             closed_at: Duration::MAX,
         }
     }
@@ -54,6 +57,9 @@ impl Allowance {
 
     /// Adds what `plan` warns of, or would if its operator knew of the old disk.
     pub fn note(&mut self, world: &mut World, plan: &Plan) {
+        for (&shard, ranges) in &plan.lost_slices {
+            self.given_up.extend(ranges.iter().map(|&range| (shard, range)));
+        }
         for (shard, (source, order)) in plan.shards.iter().zip(plan.rewrites()) {
             let Order::Rewrite(recovery, _) = order else { unreachable!("these are the rewrites") };
             if shard.may_lose_records()
@@ -90,7 +96,7 @@ pub(super) fn judge(history: &History, allowance: &Allowance) -> Vec<Breach> {
         (Promise::Durability, keeps_all_else(history, audit, allowance)),
         (Promise::Agreement, replicas_agree(history, audit)),
         (Promise::Agreement, uses_no_offset_twice(history, audit, allowance)),
-        (Promise::Atomicity, keeps_whole_records(history, audit)),
+        (Promise::Atomicity, keeps_whole_records(history, audit, allowance)),
     ];
     let breach =
         |(promise, verdict): (_, Verdict)| verdict.err().map(|story| Breach { promise, story });
@@ -178,15 +184,19 @@ fn uses_no_offset_twice(history: &History, audit: &Audit, allowance: &Allowance)
     Ok(())
 }
 
-fn keeps_whole_records(history: &History, audit: &Audit) -> Verdict {
+fn keeps_whole_records(history: &History, audit: &Audit, allowance: &Allowance) -> Verdict {
     let kept = kept(history, audit);
     for slice in history[audit.reads[0]].slices() {
         let id = RecordId::of(slice).expect("every slice names its record");
         require!(history[id].fate != Fate::Refused, "{id:?} was refused, and is stored");
         for &(tag, ..) in &history[id].slices {
             let is_trimmed = slice.mark.stamp <= audit.tags[&(tag, slice.shard)].trimmed;
+            let is_given_up = allowance.given_up.iter().any(|&(shard, it)| {
+                (shard, it.tag) == (slice.shard, tag)
+                    && (it.after.plus(1)..=it.through).contains(&slice.mark.stamp)
+            });
             require!(
-                is_trimmed || kept.contains(&(id, tag)),
+                is_trimmed || is_given_up || kept.contains(&(id, tag)),
                 "{id:?} is in {}, and not in {tag}",
                 slice.tag
             );

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use tagline_log::NodeId;
 use tagline_log::recovery::{Order, Plan, Progress, Recovery};
+use tagline_log::{Command, NodeId, ShardId};
 
 use super::World;
 use crate::{RecordingClient, SharedHistory, ms};
@@ -56,28 +56,31 @@ impl World {
             Vec::from_iter(self.nodes()).into_iter().for_each(|node| self.set_clock(node, 0));
             return false;
         }
-        if !self.warn_running_shards(plan) {
+        if !self.call_shards(plan.warnings().collect()) {
             return false;
         }
         let (mut command, deadline) = (RecoverCommand::confirmed(plan), self.now + ms(8000));
         loop {
             match command.advance(self) {
                 Progress::Pending if self.now < deadline => self.run_for(ms(1)),
-                outcome => return outcome == Progress::Done,
+                Progress::Done => break,
+                _ => return false,
             }
         }
+        let lost = plan.lost_slices.clone().into_iter();
+        self.call_shards(lost.map(|(shard, it)| (shard, Command::AcceptLoss(it))).collect())
     }
 
-    fn warn_running_shards(&mut self, plan: &Plan) -> bool {
-        if plan.warnings().next().is_none() {
+    fn call_shards(&mut self, calls: Vec<(ShardId, Command)>) -> bool {
+        if calls.is_empty() {
             return true;
         }
         let history = SharedHistory::default();
         let user = self.launch(|topology, seed| RecordingClient::new(&history, topology, seed));
-        plan.warnings().for_each(|(shard, warning)| _ = self.client(user).call(shard, warning));
-        let is_warned = self.run_until(ms(8000), |world| world.client(user).is_settled());
+        calls.into_iter().for_each(|(shard, call)| _ = self.client(user).call(shard, call));
+        let is_done = self.run_until(ms(8000), |world| world.client(user).is_settled());
         self.kill(user);
-        is_warned
+        is_done
     }
 
     /// Lets time pass in which no node reaches a controller.

@@ -141,21 +141,27 @@ fn a_copy_gains_on_a_shard_that_grows_faster_than_its_peers_may_serve_readers() 
 
 /// The largest window is 128 KiB here, and the shard grows by several times that during each read.
 #[test]
-#[should_panic(expected = "the replica has not caught up")]
-fn known_issue_a_copy_never_gains_on_a_shard_that_outgrows_its_largest_window() {
+fn a_replica_catches_up_with_a_shard_that_grows_faster_than_it_can_be_copied() {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
     NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(1500)));
     stage.isolate(NODES[2]);
+    let snapshots = |it: &Stage| it.coverage().count("catching up from a snapshot");
+    let mut early_snapshots = 0;
     for tick in 0..4000 {
         if tick == 100 {
             stage.heal();
+        } else if tick == 1000 {
+            early_snapshots = snapshots(&stage);
         }
         stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 4000)]);
         stage.run_for(ms(10));
     }
     assert!(stage.coverage().count("catching up from a snapshot") > 0);
     assert!(!lagging(&stage).contains(&NODES[2]), "the replica has not caught up");
+    assert_eq!(snapshots(&stage), early_snapshots, "it still races the leader's log");
+    NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(0)));
+    stage.wait_for("the old records", |it| it.role(NODES[2]) == Role::Follower);
 }
 
 /// A group of five whose last node has just been offered a snapshot, and has copied nothing of it.

@@ -2,6 +2,7 @@
 
 mod asked_back;
 mod awaited_input;
+mod backfills;
 mod backups;
 mod barriers;
 mod beat;

@@ -298,8 +298,9 @@ impl Replica {
     }
 
     /// The catalog is small, and decides what is deleted. It has the first space to itself.
-    fn copies_only_the_catalog(&self) -> bool {
-        self.shard == ShardId::CONTROL && self.copier.wanted_tags().all(|tag| tag.space() == 0)
+    pub(crate) fn copies_only_the_catalog(&self) -> bool {
+        let mut tags = self.copier.wanted_tags().chain(self.backfill.tags());
+        self.shard == ShardId::CONTROL && tags.all(|tag| tag.space() == 0)
     }
 
     /// Whether the disk cannot take a page of the copy or repair now.
@@ -317,7 +318,8 @@ impl Replica {
     /// Whether this replica may copy more of a snapshot's slices, once it has stored so many `bytes`. A
     /// newcomer stops while its node still serves producers, since its shard has a majority without it.
     pub(crate) fn has_room_to_catch_up(&self, bytes: u64, cx: &Context) -> bool {
-        let is_voter = self.copier.is_offered_as_voter(cx.me);
+        let is_voter =
+            self.copier.offered_members().unwrap_or(&self.state.members).voters.contains(&cx.me);
         match cx.store.space_after(bytes) {
             _ if self.copies_only_the_catalog() => true,
             space if cx.ticks < self.room.needed_until_tick => space < DiskSpace::Exhausted,

@@ -204,7 +204,10 @@ impl Replica {
     fn change_members(&mut self, cx: &Context) {
         let members = &self.state.members;
         let version = cx.topology.version.max(members.topology_version);
-        let keeps_up = |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS;
+        let is_copying = |node| self.leadership.as_ref().is_some_and(|it| it.copying.has(node));
+        let is_held_back = |node| is_copying(node) && !members.voters.contains(&node);
+        let keeps_up =
+            |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS && !is_held_back(node);
         let change = match members.next_step(cx.wanted(self.shard), keeps_up) {
             Some(Change::LeaveJoint)
                 if members.new_group().contains(&cx.me) && self.can_spare_old_voters(cx) =>
@@ -213,6 +216,15 @@ impl Replica {
             }
             Some(Change::LeaveJoint) | None => return,
             Some(_) if cx.topology.version < version => return,
+            // A replica that has just come back must not take the place of several that have everything.
+            Some(Change::EnterJoint(new))
+                if new.len() < members.voters.len()
+                    && new
+                        .iter()
+                        .any(|&it| cx.is_heard(it) && (!keeps_up(it) || is_copying(it))) =>
+            {
+                return;
+            }
             Some(change) => change,
         };
         // A change waits for an entry of this term, lest it race one from an earlier leader.

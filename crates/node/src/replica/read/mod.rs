@@ -55,6 +55,7 @@ impl Replica {
             && !self.copier.is_catching_up()
             && !self.is_behind()
             && (self.leadership.is_some() || !self.is_disk_hung(cx) && !cx.health.is_crawling())
+            && (self.leadership.is_some() || !self.is_backfilling())
     }
 
     pub(crate) fn serve_readers(&mut self, cx: &mut Context) {
@@ -88,14 +89,16 @@ impl Replica {
     /// The peer [paces](crate::catch_up_throttle) its copy. A fixed limit here would let the shard outgrow it.
     pub(crate) fn serve_copy(
         &mut self,
-        peer: NodeId,
-        id: u64,
+        (peer, id): (NodeId, u64),
         mut tags: Vec<(Tag, Stamp)>,
         through: Stamp,
-        doublings: u8,
+        (doublings, backfill_bytes): (u8, Option<u32>),
         cx: &mut Context,
     ) {
-        if let Some(lack) = self.copier.tell_of_lack(id, &tags) {
+        if let (&[(tag, after)], None) = (&tags[..], backfill_bytes) {
+            self.repair_instead_of_backfill(tag, after, cx);
+        }
+        if let Some(lack) = self.tell_of_lack(id, &tags, cx) {
             return self.send(peer, lack, cx);
         }
         // A new leader serves before it has caught up: its first commit may wait for this copy.
@@ -113,9 +116,17 @@ impl Replica {
             *after = trimmed.max(*after);
         }
         tags.retain(|&(_, after)| after < through);
-        let page_bytes = cx.tuning.page_bytes << doublings.min(max_doublings(&cx.tuning));
+        let most_bytes = cx.tuning.page_bytes << max_doublings(&cx.tuning);
+        let page_bytes = match backfill_bytes {
+            Some(bytes) => most_bytes.min(bytes as usize),
+            None => cx.tuning.page_bytes << doublings.min(max_doublings(&cx.tuning)),
+        };
         let ticket = cx.store.read(self.shard, tags, through, page_bytes);
-        cx.await_store(ticket, self.shard, ReadPurpose::Copy(peer, id, trims));
+        cx.await_store(
+            ticket,
+            self.shard,
+            ReadPurpose::Copy { peer, id, trims, is_backfill: backfill_bytes.is_some() },
+        );
     }
 
     /// The last defence against a store that has lost slices without knowing: a tag's offsets are
@@ -127,17 +138,30 @@ impl Replica {
         page.slices.retain(|it| !losses.overlaps(it.tag, it.mark.stamp.previous(), it.mark.stamp));
         let (mut lasts, mut is_whole) = (FxHashMap::<Tag, SliceMeta>::default(), true);
         for &Slice { tag, mark, .. } in page.slices.iter().filter(|_| self.is_caught_up()) {
-            if let Some(last) = lasts.insert(tag, mark).filter(|it| it.end_offset() != mark.offset)
-                && !losses.overlaps(tag, last.stamp, mark.stamp)
-                && self.state.tags.gaps(tag, self.shard).skip(last.end_offset()) != mark.offset
-            {
-                tracing::error!(shard = %self.shard, %tag, offset = last.end_offset(), "slices are missing");
-                // With both neighbours, so that a peer with the same hole finds it too.
-                cx.store.condemn(self.shard, tag, last.stamp.previous(), mark.stamp);
-                is_whole = false;
+            if let Some(last) = lasts.insert(tag, mark) {
+                is_whole &= self.check_neighbours(tag, last, mark, cx);
             }
         }
         is_whole.then_some(page).ok_or(ReadFailure::Damaged)
+    }
+
+    /// Whether no slice is missing between these two. If one is, it is repaired like any damage.
+    pub(crate) fn check_neighbours(
+        &self,
+        tag: Tag,
+        last: SliceMeta,
+        next: SliceMeta,
+        cx: &mut Context,
+    ) -> bool {
+        let is_dense = last.end_offset() == next.offset
+            || self.state.losses.overlaps(tag, last.stamp, next.stamp)
+            || self.state.tags.gaps(tag, self.shard).skip(last.end_offset()) == next.offset;
+        if !is_dense {
+            tracing::error!(shard = %self.shard, %tag, offset = last.end_offset(), "slices are missing");
+            // With both neighbours, so that a peer with the same hole finds it too.
+            cx.store.condemn(self.shard, tag, last.stamp.previous(), next.stamp);
+        }
+        is_dense
     }
 
     /// Finishes an errand with what the store found.
@@ -153,8 +177,12 @@ impl Replica {
                 let result = result.and_then(|page| self.refuse_holes(page, cx));
                 self.subscriptions.handle_page(asker, ticket, result, cx);
             }
-            (ReadPurpose::Copy(peer, id, trims), Event::Read { result, .. }) => {
-                let page = result.and_then(|page| self.refuse_holes(page, cx)).ok().map(|page| {
+            (ReadPurpose::Copy { peer, id, trims, is_backfill }, Event::Read { result, .. }) => {
+                let result = result.and_then(|page| self.refuse_holes(page, cx));
+                if is_backfill && matches!(result, Err(ReadFailure::Damaged)) {
+                    return self.send(peer, Message::Lacks { id, through: Stamp::ZERO }, cx);
+                }
+                let page = result.ok().map(|page| {
                     let applied = self.newest_effect();
                     let shard_bytes = self.state.counters.weight();
                     let is_strained = cx.copy_pacer.serve(cx.ticks);
@@ -186,7 +214,7 @@ impl Replica {
             (ReadPurpose::Abandoned, _) => {}
             (
                 ReadPurpose::Page(_)
-                | ReadPurpose::Copy(..)
+                | ReadPurpose::Copy { .. }
                 | ReadPurpose::Salvage(_)
                 | ReadPurpose::Backup(_),
                 _,

@@ -1,9 +1,12 @@
 //! Fetching slices from peers, by tag: to catch up with a snapshot, and to mend damage.
 //!
 //! A snapshot is only the shard's state. It is not shown to Raft, and so not acknowledged, until
-//! every slice that it retains is on this disk, or is noted as damaged because commits cannot wait for it. What was copied
-//! is never copied again, so if the leader has moved on meanwhile, the next round is shorter. The
-//! node's `CopyPacer` sets the speed.
+//! every slice that it retains is on this disk, or is noted as lacking. Only a voter that is a little behind
+//! copies the slices first, at full speed. Any other replica leaves them to its [backfill](super::backfill).
+//!
+//! A halted replica cannot follow its leader, and before format 22 a leader cannot tell which followers lack slices.
+//! Those copies come first however long they are, and race the leader's log: if it has moved on meanwhile, another
+//! round copies what is new. The node's [throttle](crate::catch_up_throttle) lets them gain on their shards.
 //!
 //! Each page costs a round trip and half a sync. So a request names enough tags to fill its pages,
 //! and the [`window`] grows while the copy hardly gains on its shard. Requests that are out together
@@ -17,13 +20,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use raft::eraftpb::{self, MessageType};
-use tagline_log::shard::ShardState;
-use tagline_log::{LogEnd, NodeId, Slice, SliceRange, Stamp, StoredSnapshot, Tag};
+use tagline_log::shard::{Members, ShardState};
+use tagline_log::{LogEnd, NodeId, ShardId, Slice, SliceRange, Stamp, StoredSnapshot, Tag};
 use tagline_store::WriteSeq;
 
-use self::slow_links::PageRequests;
+pub(super) use self::slow_links::PageRequests;
 use self::window::CopyWindow;
 pub(crate) use self::window::max_doublings;
+use super::backfill;
 use super::unrepairable::Search;
 use crate::context::Context;
 use crate::peer::message::{CopiedPage, Incarnation, Message};
@@ -34,6 +38,9 @@ use crate::replica::write::raft_log;
 /// least only if they fit in a few pages together.
 const TAGS_PER_WANT: RangeInclusive<usize> = 64..=65_536;
 const PAGES_PER_WANT: usize = 1 << window::SIZE_DOUBLINGS;
+/// A voter copies before it follows for no longer than this, and at most once in the longer time.
+const COPY_FIRST_TICKS: u64 = 100;
+const COPY_FIRST_PAUSE_TICKS: u64 = 300;
 
 #[derive(Default)]
 pub(crate) struct ReplicaFetcher {
@@ -53,6 +60,8 @@ pub(crate) struct ReplicaFetcher {
     /// What may still be copied without pacing. A voter that has fallen only a little behind must
     /// catch up at once, since the next commit may need it.
     unpaced_bytes: usize,
+    /// A snapshot before this tick shows that the last copy was too slow for the leader's log.
+    follows_first_until_tick: u64,
     /// The snapshot that the wants are for, or that Raft is about to install.
     offer: Option<PendingSnapshot>,
     /// Peers leave out what they have trimmed. Until this replica has applied as much as they had,
@@ -96,6 +105,10 @@ struct PendingSnapshot {
     checkpoint: StoredSnapshot,
     state: ShardState,
     since_tick: u64,
+    /// The last entry that it, or a page since, has shown to be committed.
+    committed: LogEnd,
+    /// Whether one page is sure to hold what is lacking.
+    is_small: bool,
     /// If slices were deferred, the cut that makes the note of their absence durable.
     noting_cut: Option<u64>,
 }
@@ -118,9 +131,9 @@ impl ReplicaFetcher {
         self.offer.is_some()
     }
 
-    /// Whether the state on offer has this node among its voters.
-    pub fn is_offered_as_voter(&self, node: NodeId) -> bool {
-        self.offer.as_ref().is_some_and(|offer| offer.state.members.voters.contains(&node))
+    /// The members of the state on offer.
+    pub fn offered_members(&self) -> Option<&Members> {
+        self.offer.as_ref().map(|offer| &offer.state.members)
     }
 
     /// The last entry behind the state on offer.
@@ -250,9 +263,10 @@ impl Replica {
             return;
         }
         tracing::info!(shard = %self.shard, index = checkpoint.end.index, "catching up from a snapshot");
+        self.drop_unclaimed_backfill(cx);
         let mut lacking: Vec<_> = (state.tags.extents())
             .map(|(tag, trimmed, last)| {
-                (tag, trimmed.max(cx.store.held_through(self.shard, tag)), last)
+                (tag, trimmed.max(cx.store.accounted_through(self.shard, tag)), last)
             })
             .filter_map(|(tag, after, last)| (after < last).then_some((tag, after)))
             .collect();
@@ -261,7 +275,10 @@ impl Replica {
         let want_bytes = PAGES_PER_WANT * cx.tuning.page_bytes;
         let lacking_bytes =
             |tag| state.tags.total_bytes(tag).saturating_sub(self.state.tags.total_bytes(tag));
-        for tags in group(lacking, lacking_bytes, want_bytes as u64) {
+        let most_bytes = lacking.iter().map(|it| lacking_bytes(it.0)).fold(0, u64::saturating_add);
+        let others = lacking.split_off(lacking.partition_point(|it| self.is_catalog(it.0)));
+        let groups = [lacking, others].map(|tags| group(tags, lacking_bytes, want_bytes as u64));
+        for tags in groups.into_iter().flatten() {
             self.copier.wants.push_back(MissingRange::new(tags, state.last_stamp, None));
         }
         self.copier.shard_bytes = state.counters.weight();
@@ -270,17 +287,51 @@ impl Replica {
         self.copier.offer = Some(PendingSnapshot {
             sender,
             term,
+            committed: checkpoint.end,
             checkpoint,
             state,
             since_tick: cx.ticks,
+            is_small: most_bytes <= cx.tuning.page_bytes as u64,
             noting_cut: None,
         });
+        self.follow_first_if_due(cx);
+    }
+
+    /// Leaves the slices of the snapshot on offer to the backfill, unless they will soon be here. It is called only
+    /// on word from a peer: if all are lost, a recovery is better off with an older state that has no holes.
+    fn follow_first_if_due(&mut self, cx: &mut Context) {
+        let copier = &self.copier;
+        let Some(offer) = &copier.offer else { return };
+        let is_voter = offer.state.members.voters.contains(&cx.me);
+        let is_long = !offer.is_small && (!is_voter || self.applied.index == 0)
+            || cx.ticks >= offer.since_tick + COPY_FIRST_TICKS
+            || offer.since_tick < copier.follows_first_until_tick;
+        // An entry after all that this replica may once have acknowledged was committed by a majority
+        // of the others, which so has the earlier ones too.
+        let forgotten = if is_voter { Some(self.rejoin.floor()) } else { self.lost() };
+        let is_on_others = forgotten < Some(offer.committed);
+        if is_long
+            && is_on_others
+            && offer.state.format >= backfill::FORMAT
+            && self.halted.is_none()
+            && cx.store.has_room_for_new_replicas(0)
+            && !copier
+                .wants
+                .iter()
+                .any(|it| it.damaged_after.is_none() && self.is_catalog(it.tags[0].0))
+        {
+            self.defer_copy(cx);
+        }
+    }
+
+    /// The catalog is small, and of no use with a hole in it, so it is always copied first.
+    fn is_catalog(&self, tag: Tag) -> bool {
+        self.shard == ShardId::CONTROL && tag.space() == 0
     }
 
     pub(crate) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
         let Some(page) = page else { return self.copier.fail(id) };
-        if page.checksum.is_some_and(|it| it != page.content_checksum()) {
-            tracing::error!(shard = %self.shard, "a copied page has changed on its way; some node's memory may be bad");
+        if !self.is_intact(&page) {
             return self.copier.fail(id);
         }
         let Some((at, _)) = self.copier.finish(id) else { return };
@@ -297,6 +348,7 @@ impl Replica {
             self.copier.window = CopyWindow::default();
             return;
         }
+        let is_backfilling = self.is_backfill_paced();
         let copier = &mut self.copier;
         if let (Some(halted), Some(offer)) = (&mut self.halted, &copier.offer) {
             let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
@@ -311,7 +363,10 @@ impl Replica {
             copier.shard_bytes += growth;
             copier.window.note_page(cx.ticks, bytes, growth, &cx.tuning);
             cx.copy_pacer.note_page(cx.ticks, bytes - unpaced, growth, page.is_strained);
+        } else if is_backfilling {
+            cx.copy_pacer.note_page(cx.ticks, bytes, 0, page.is_strained);
         }
+        copier.offer.iter_mut().for_each(|it| it.committed = it.committed.max(page.applied.end));
         let offered = copier.offer.as_ref().map(|it| it.state.lineage.name(it.checkpoint.end));
         self.remember_applied(cx);
         offered.into_iter().for_each(|entry| self.remember(entry, cx));
@@ -341,15 +396,25 @@ impl Replica {
         {
             cx.store.mended(self.shard, done.tags[0].0, after, done.through);
         }
+        self.follow_first_if_due(cx);
     }
 
-    /// Whether a snapshot is on offer for whose slices the disk has no room.
+    pub(super) fn is_intact(&self, page: &CopiedPage) -> bool {
+        let is_intact = page.checksum.is_none_or(|it| it == page.content_checksum());
+        if !is_intact {
+            tracing::error!(shard = %self.shard, "a copied page has changed on its way; some node's memory may be bad");
+        }
+        is_intact
+    }
+
+    /// Whether there are slices to copy for which the disk has no room.
     pub(crate) fn is_copy_out_of_room(&self, cx: &Context) -> bool {
-        self.copier.is_catching_up() && !self.has_room_to_catch_up(0, cx)
+        (self.copier.is_catching_up() || !self.backfill.is_empty())
+            && !self.has_room_to_catch_up(0, cx)
     }
 
-    /// Gives up copying a snapshot's slices, and has the store note them as damaged instead. They are
-    /// then never served from here, and are repaired when there is room.
+    /// Gives up copying a snapshot's slices first, and has the store note that it lacks them. They are
+    /// then not served from here until they have been fetched.
     pub(crate) fn defer_copy(&mut self, cx: &mut Context) {
         let ReplicaFetcher { offer: Some(offer), wants, requests, .. } = &mut self.copier else {
             return;
@@ -359,12 +424,18 @@ impl Replica {
         if deferred.is_empty() {
             return;
         }
-        tracing::warn!(shard = %self.shard, "commits need this replica, so it copies old records later");
         wants.retain(|want| want.damaged_after.is_some());
         requests.end_all();
         let rest =
             |(tag, _, through)| Some(SliceRange { tag, after: *deferred.get(&tag)?, through });
-        cx.store.condemn_all(self.shard, offer.state.tags.extents().filter_map(rest));
+        let ranges = Vec::from_iter(offer.state.tags.extents().filter_map(rest));
+        if offer.state.format >= backfill::FORMAT {
+            let unpaced_bytes = std::mem::take(&mut self.copier.unpaced_bytes);
+            let is_new = self.applied.index == 0;
+            return self.begin_backfill(ranges, if is_new { 0 } else { unpaced_bytes }, cx);
+        }
+        tracing::warn!(shard = %self.shard, "commits need this replica, so it copies old records later");
+        cx.store.condemn_all(self.shard, ranges);
         offer.noting_cut = Some(cx.store.request_cut());
         self.set_deferred_copy(true, cx);
     }
@@ -380,7 +451,11 @@ impl Replica {
         self.copier.imported.retain(|&(mark, _)| mark > cx.store.synced());
         let (copier, is_repair) = (&self.copier, self.copier.wants[at].damaged_after.is_some());
         // Damage is small, and readers may be waiting for it to be repaired.
-        let is_throttled = !is_repair && copier.unpaced_bytes == 0 && !cx.copy_pacer.may_ask();
+        let is_paced = match is_repair {
+            true => self.is_backfill_paced(),
+            false => copier.unpaced_bytes == 0 && !self.is_catalog(copier.wants[at].tags[0].0),
+        };
+        let is_throttled = is_paced && !cx.copy_pacer.may_ask();
         let is_disk_behind = copier.imported.len() >= 2 * copier.window.pages()
             || copier.imported.iter().skip(1).map(|it| it.1).sum::<usize>()
                 >= copier.window.bytes(&cx.tuning);
@@ -402,7 +477,14 @@ impl Replica {
         let (tags, through) = (want.tags.clone(), want.through);
         self.send(
             peer,
-            Message::Copy { id, tags, through, past: self.rejoin.past(), doublings },
+            Message::Copy {
+                id,
+                tags,
+                through,
+                past: self.rejoin.past(),
+                doublings,
+                page_bytes: None,
+            },
             cx,
         );
         self.copier.requests.begin(peer, cx);
@@ -446,6 +528,7 @@ impl Replica {
     /// Replaces the state with the offer that Raft has accepted.
     pub(crate) fn install_snapshot(&mut self, cx: &mut Context) {
         let offer = self.copier.offer.take().expect("Raft has only the snapshots that we show it");
+        self.copier.follows_first_until_tick = cx.ticks + COPY_FIRST_PAUSE_TICKS;
         self.subscriptions.end_all(self.leader(), |_| true, cx);
         self.state.edit(|it| *it = offer.state);
         self.applied = offer.checkpoint.end;

@@ -1,6 +1,8 @@
 //! Finding what a replica lacks or has wrong, and fetching it from the others.
 
+pub(crate) mod backfill;
 pub(crate) mod catch_up;
 pub(crate) mod consistency_check;
+pub(crate) mod copying_followers;
 pub(crate) mod halt;
 mod unrepairable;

@@ -63,7 +63,7 @@ fn remains_in_doubt(range: SliceRange, page: &Page, gaps: &OffsetGaps) -> Vec<(S
 
 impl ReplicaFetcher {
     /// The answer to a request for one tag's next slices, if it has yet to fetch them itself.
-    pub fn tell_of_lack(&mut self, id: u64, tags: &[(Tag, Stamp)]) -> Option<Message> {
+    fn tell_of_lack(&mut self, id: u64, tags: &[(Tag, Stamp)]) -> Option<Message> {
         let &[(tag, after)] = tags else { return None };
         let covers = |want: &&mut MissingRange| {
             let found = want.tags.binary_search_by_key(&tag, |it| it.0);
@@ -90,6 +90,26 @@ impl ReplicaFetcher {
 }
 
 impl Replica {
+    /// The answer to a request for one tag's next slices, if this replica is known to lack them.
+    pub(crate) fn tell_of_lack(
+        &mut self,
+        id: u64,
+        tags: &[(Tag, Stamp)],
+        cx: &Context,
+    ) -> Option<Message> {
+        // One that was wiped while it left the shard is never offered a snapshot.
+        let has_nothing = |&(tag, after): &(Tag, Stamp)| {
+            self.is_empty()
+                && self.rejoin.is_cleared()
+                && self.is_enrolled()
+                && cx.store.held_through(self.shard, tag) <= after
+        };
+        if matches!(tags, [only] if has_nothing(only)) {
+            return Some(Message::Lacks { id, through: Stamp::MAX });
+        }
+        self.copier.tell_of_lack(id, tags)
+    }
+
     /// The other members, and the nodes that the shard is moving to or from.
     pub(crate) fn possible_holders(&self, cx: &Context) -> Vec<NodeId> {
         let all = self.state.members.all().chain(cx.placement(self.shard).holders());

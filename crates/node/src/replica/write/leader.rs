@@ -16,6 +16,7 @@ use crate::replica::Replica;
 use crate::replica::disk_full::admission::{Stalls, UnansweredTicks};
 use crate::replica::leadership::reconcile::Reconciler;
 use crate::replica::read::queries;
+use crate::replica::repair::copying_followers::CopyingFollowers;
 
 /// How often a follower that is overdue is told so.
 const REMINDER_TICKS: u64 = 50;
@@ -30,6 +31,7 @@ pub(crate) struct Leadership {
     pub steering: Reconciler,
     pub unanswered_ticks: UnansweredTicks,
     pub stalls: Stalls,
+    pub copying: CopyingFollowers,
 }
 
 impl Leadership {
@@ -44,6 +46,7 @@ impl Leadership {
             steering,
             unanswered_ticks,
             stalls,
+            copying: CopyingFollowers::default(),
         }
     }
 
@@ -121,12 +124,13 @@ impl Replica {
     }
 
     pub(crate) fn tick_leadership(&mut self, cx: &mut Context) {
-        let Some(Leadership { proposer, follower_lag, replication_waits, .. }) =
+        let Some(Leadership { proposer, follower_lag, replication_waits, copying, .. }) =
             &mut self.leadership
         else {
             return;
         };
         proposer.handle_tick(&self.state, cx);
+        copying.handle_tick(&self.raft.raft, &self.state.members, cx);
         let committed = self.raft.raft.raft_log.committed;
         let matched = self.raft.raft.prs().iter().map(|(&id, it)| (id, it.matched));
         follower_lag.update(matched, committed, cx.time());

@@ -290,7 +290,7 @@ impl Proposer {
         let done = self.in_flight.pop_front().expect("this term's proposals are ours");
         assert_eq!(done.index, index, "proposals commit in order");
         let latency = cx.time() - done.proposed_at;
-        cx.copy_pacer.note_latency(latency);
+        cx.copy_pacer.note_commit(latency);
         let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
         cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);
         self.clock_reader.handle_applied(self.shard, &state.clock);

@@ -170,7 +170,7 @@ impl Replica {
     pub(crate) fn release_synced(&mut self, cx: &mut Context) {
         while let Some(done) = self.writes.unsynced.pop_synced(cx.store.synced()) {
             if done.bytes > 0 && self.raft.raft.promotable() && self.is_caught_up() {
-                cx.copy_pacer.note_latency(cx.time() - done.written_at);
+                cx.copy_pacer.note_sync(cx.time() - done.written_at);
             }
             self.raft.on_persist_ready(done.number);
             done.messages.into_iter().for_each(|(to, message)| self.post(to, message, cx));

@@ -105,7 +105,7 @@ impl Scene {
             cluster.edit(world, Edit::Configure(vec![Setting::HealAfterMs(1000)]))?;
         }
         let prices = Prices::create(world, &mut cluster)?;
-        let mirror = Mirror::start(world, &mut cluster, "early")?;
+        let mirror = Mirror::start(world, &mut cluster, "early", &Default::default())?;
         Ok(Self { cluster, deployment, workers, prices, mirror })
     }
 
@@ -188,7 +188,7 @@ impl Scene {
         prices.produce(world, 0.5);
         let time = world.up_to(ms(500));
         cluster.run_for(world, time)?;
-        let late = Mirror::start(world, cluster, "late")?;
+        let late = Mirror::start(world, cluster, "late", &losses.given_up)?;
         prices.produce(world, 1.0);
         cluster.run_for(world, ms(300))?;
         prices.produce(world, 0.0);

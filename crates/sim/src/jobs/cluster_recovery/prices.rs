@@ -109,8 +109,23 @@ async fn produce(link: Link, tag: Tag, seed: u64, written: Written) {
 }
 
 impl Mirror {
-    pub fn start(world: &mut World, cluster: &mut Cluster, name: &str) -> Result<Self, Breach> {
-        let params = [("output".into(), name.into())].into_iter().collect();
+    /// It passes over the holes in those partitions of which an operator has `given_up` records.
+    pub fn start(
+        world: &mut World,
+        cluster: &mut Cluster,
+        name: &str,
+        given_up: &BTreeSet<Tag>,
+    ) -> Result<Self, Breach> {
+        let prices = &cluster.catalog.streams[PRICES];
+        let holed = prices.tags().filter(|tag| {
+            let shards = cluster.catalog.shards.keys();
+            let mut copies = shards.flat_map(|&shard| prices.survivor_tags(tag.index(), shard));
+            given_up.contains(tag) || copies.any(|copy| given_up.contains(&copy))
+        });
+        let losses =
+            Vec::from_iter(holed.map(|it| format!("{PRICES}:{}:{}", it.index(), i64::MAX)));
+        let losses = (!losses.is_empty()).then(|| ("accept-losses".into(), losses.join(",")));
+        let params = [("output".into(), name.into())].into_iter().chain(losses).collect();
         let spec = JobSpec { name: Some(name.into()), params, ..JobSpec::default() };
         let plan = MIRROR.plan(&spec, &cluster.catalog).expect("the job fits the cluster");
         cluster.edit(world, super::start_job(plan))?;

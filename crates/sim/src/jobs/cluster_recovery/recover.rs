@@ -20,6 +20,8 @@ pub(super) struct Losses {
     shards: BTreeSet<ShardId>,
     /// Those of them that may lose older records too.
     damaged: BTreeSet<ShardId>,
+    /// The tags of which a plan has named slices that every replica lacks.
+    pub given_up: BTreeSet<Tag>,
     /// The catalog at the power cut, which may be lost with the moves that it lists.
     last_catalog: Catalog,
 }
@@ -48,6 +50,7 @@ impl Losses {
             earlier_hops,
             shards: BTreeSet::new(),
             damaged: BTreeSet::new(),
+            given_up: BTreeSet::new(),
             last_catalog: Catalog::default(),
         })
     }
@@ -97,6 +100,7 @@ impl Losses {
                 self.damaged.insert(shard.shard);
             }
         }
+        self.given_up.extend(plan.lost_slices.values().flatten().map(|range| range.tag));
         _ = world.confirm(&plan);
         plan.lost_nodes()
     }

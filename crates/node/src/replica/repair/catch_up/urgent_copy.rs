@@ -5,7 +5,8 @@
 //! [fetches its slices later](crate::replica::disk_full::incomplete_replicas), as a full replica does.
 //!
 //! No record has fewer copies for it. The new ones are on a majority. The old ones are on the same
-//! disks as before, and the leader has checked that its own is one of those.
+//! disks as before, and the leader has checked that its own is one of those. A leader that is
+//! [copying them itself](crate::replica::repair::backfill) asks too, since a copy from it may never end.
 
 use tagline_log::NodeId;
 
@@ -24,7 +25,7 @@ impl Replica {
         if members.voters.contains(&follower)
             && members.is_quorum(answers)
             && !members.is_quorum(|node| answers(node) && !leadership.steering.is_copying(node))
-            && cx.store.is_whole(self.shard)
+            && (cx.store.is_whole(self.shard) || self.is_backfilling())
         {
             self.send(follower, Message::Awaited(leadership.term), cx);
         }

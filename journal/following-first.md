@@ -1,0 +1,55 @@
+# A replica follows first, and copies history with spare capacity
+
+**Decision.** From format 22, a replica that lacks much accepts its leader's snapshot at once, notes each tag's missing range in its store, and follows new entries. `node/src/replica/repair/backfill.rs` fills those ranges
+as fast as commits allow, with no floor. The leader gives it no vote, and counts none of its acknowledgements, until it is whole.
+
+## The problem
+
+A copy [came before the snapshot](catching-up.md), so it raced the 64 MiB that a leader keeps of its log. A replica that lost the race [never caught up](bugs/replica-never-catches-up.md).
+To win it, each node [could always take](copy-pacing.md) 9.4 MB/s and twice its shards' growth, in pages of 1 MiB or more. On links of 100 Mbit/s, of which the live load needed 56%, rebuilding a lost rack took the median
+charge from 20–53 ms to 956–1,157 ms in three runs. At 200 Mbit/s it went from 82 to 874 ms.
+
+## Options
+
+| | verdict |
+| --- | --- |
+| A lower floor, or none | The copy may then never end. |
+| Keep the leader's log on disk for the copier | The leader's disk would hold dead bids for as long as the slowest copy takes. Not built. |
+| Follow first, and let the repair of damage fetch the rest | A full follower already did so. But repairs go one tag and one page at a time, unpaced, and the store's list of gaps made each trim cost as much as there were tags. |
+| **Follow first, with a paced bulk path and gaps by tag** | Chosen. |
+| Fetch the newest slices first, or let expiring state age out | It would save copying what is about to be trimmed. The store reads only forwards, so it was not built. Trims do narrow what is left. |
+
+## How the parts were chosen
+
+**The note is in the write-ahead log.** A full follower waited for a manifest before it accepted its snapshot. That wait would itself race the leader's log. The ranges are now the data of the ballot's frame, just before the snapshot's.
+Ranges whose snapshot was never installed are dropped at the next start.
+
+**A voter that copies is not counted.** Making it a learner would take two changes of members, and could not be undone once another voter had failed. Withholding its acknowledgements would close Raft's window.
+So each answer says whether its sender is copying, and the leader lowers the acknowledged index to what has already committed. It stops doing so when the other voters have failed to store an entry for 200 to 400 ms.
+
+**The throttle.** One page of 1 MiB holds a link of 100 Mbit/s for 84 ms, whatever the mean rate. So a page is now what the rate has allowed since the last, from 16 KiB to 8 MiB. The rate begins at 1.2 MB/s, where it began at 19.
+The old test of strain, half again the worst latency and 10 ms, could not keep a median within a fifth. The new one compares each 100 ms's mean with the usual mean, a tenth of it, and its usual spread.
+Without a floor, any lasting rise of latency would starve the copy, and following is itself such a rise. So all backfills rest for 0.4 s in every 2.5 s of the wall clock, and what is usual is learnt again in each rest. That costs 16% of the highest rate.
+
+## What failed
+
+The first version let every long copy follow first. Twenty of the simulator's 482 tests then failed, for these reasons:
+
+- **Two wiped replicas of three elected each other** while only the third had the records. A voter now follows first only after an entry has committed beyond all that it may once have acknowledged.
+- **A copy whose sources had died switched over by its timer,** and so gave a recovery a state with holes in place of an older whole one. It now switches only when a page or a snapshot arrives. The catalog is always copied first.
+- **Nearly full followers followed first,** and used room that they could not spare. It now takes the room that a new replica needs.
+- **A hole that a source did not know of fell between two small pages,** and was copied. The receiver now checks each tag's offsets across pages.
+- **A recovery from a replica that was still copying never ended.** An emptied node that was leaving the shard never said that it lacked the records, so their loss could not be proven. A leader that lacked them itself never told a copier to stop waiting for them.
+  And `accept-losses` did not cover a loss at the start of a partition. All three faults were older, and had been out of the simulator's reach, whose operator never gave records up. It now does so as the command does.
+
+## What was measured
+
+In `rebuild-delays-charges`, the median queue at the worst link went from 3 to 8 ms while replicas were rebuilt, and the busiest link from 49% to 65% full. That is one run on an overloaded host, whose latencies say nothing.
+Against a model of a bottleneck with 3, 50 or 150 MB/s to spare, the throttle takes over half of that, and keeps the median within 1.2 times (`node/src/catch_up_throttle/tests.rs`). The parts were not measured apart.
+
+## What is left
+
+- If every whole replica is lost while a voter is copying, a recovery has its new entries and a hole, where it used to have an older state without one. Less is lost, but a job whose changelog has the hole cannot go on.
+- A plan warns of older records whenever the best log's replica is copying, even if another survivor has them.
+- Halted replicas, and clusters in format 21, still race. The window and the floor stay for them.
+- A shard has one page on its way at a time, so its copy is limited to 8 MiB in each round trip.
