@@ -59,7 +59,7 @@ pub struct CatchUpThrottle {
 impl CatchUpThrottle {
     /// One whose copies begin at this rate, and not at a small part of the greatest.
     pub fn beginning_at(bytes_per_second: u64) -> Self {
-        Self { first_bytes_per_second: Some(bytes_per_second), ..Self::default() }
+        Self { first_bytes_per_second: Some(bytes_per_second), bytes_per_second, ..Self::default() }
     }
 
     /// Notes how long an entry took to commit here.
