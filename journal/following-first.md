@@ -42,6 +42,8 @@ The first version let every long copy follow first. Twenty of the simulator's 48
 - **A recovery from a replica that was still copying never ended.** An emptied node that was leaving the shard never said that it lacked the records, so their loss could not be proven. A leader that lacked them itself never told a copier to stop waiting for them.
   And `accept-losses` did not cover a loss at the start of a partition. All three faults were older, and had been out of the simulator's reach, whose operator never gave records up. It now does so as the command does.
 
+Such a recovery also took two runs of the command, where `recovery-from-a-half-copied-replica-leaves-holes` demands one. So a plan now gives up what a lone survivor had yet to copy.
+
 ## What was measured
 
 In `rebuild-delays-charges`, the median queue at the worst link went from 3 to 8 ms while replicas were rebuilt, and the busiest link from 49% to 65% full. That is one run on an overloaded host, whose latencies say nothing.

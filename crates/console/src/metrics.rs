@@ -55,7 +55,8 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
     page.gauge("replica_in_sync", "0 while it is behind, or its disk hangs", level(is_whole));
     page.gauge("replica_term", "Rises with each election", level(|it| it.term));
     page.gauge("replica_applied_index", "The last Raft entry applied", level(|it| it.applied));
-    page.gauge("replica_damaged_ranges", "Yet to be repaired", level(|it| it.damaged as u64));
+    let damaged = level(|it| it.damaged.saturating_sub(it.uncopied) as u64);
+    page.gauge("replica_damaged_ranges", "Yet to be repaired", damaged);
     let doubts_clocks = level(|it| it.clock_skew.is_some().into());
     page.gauge("replica_clock_skewed", "1 while wrong clocks stop producers", doubts_clocks);
     let is_halted = level(|it| it.halt.is_some().into());

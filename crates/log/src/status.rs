@@ -92,6 +92,9 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<NodeId>,
     /// How many damaged ranges it has yet to fetch from peers.
     pub damaged: usize,
+    /// How many of those are no damage, but the rest of a copy that it makes while it follows.
+    #[serde(with = "crate::FieldSince::<22>")]
+    pub uncopied: usize,
     /// How full the shard's table of idempotent producers is. At 100, new ones are refused.
     pub producer_table_percent: u8,
     /// How many unfinished transactions have their home on the shard, and how many slots it has.

@@ -29,7 +29,8 @@ pub struct Plan {
     pub shards: Vec<ShardPlan>,
     /// The shards in trouble that it leaves as they are.
     pub unplanned: Vec<UnplannedShard>,
-    /// The slices that damage has taken from every replica of a running shard.
+    /// The slices that damage has taken from every replica of a running shard, and those that a stopped
+    /// one's only survivor had yet to copy.
     pub lost_slices: BTreeMap<ShardId, Vec<SliceRange>>,
     /// The moves that the replicas know of. The caller adds those of the catalog.
     #[serde(skip)]
@@ -155,6 +156,12 @@ impl Plan {
                 } else if let Some(obstacle) = find_obstacle(&answers, placement) {
                     Some(obstacle)
                 } else {
+                    let (source, others) = (answers[0].log, &answers[1..]);
+                    if !source.uncopied.is_empty()
+                        && others.iter().all(|it| it.log.survivor.end.index == 0)
+                    {
+                        plan.lost_slices.insert(shard, source.uncopied.clone());
+                    }
                     stopped.push((shard, answers, silent));
                     continue;
                 };

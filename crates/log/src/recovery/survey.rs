@@ -63,6 +63,9 @@ pub struct LogSurvey {
     /// The shards from which its state or its log expects a move.
     #[serde(with = "FieldSince::<22>")]
     pub expects_from: Vec<ShardId>,
+    /// The first of the ranges that it has yet to copy, although it follows the log.
+    #[serde(with = "FieldSince::<22>")]
+    pub uncopied: Vec<crate::SliceRange>,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

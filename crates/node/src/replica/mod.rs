@@ -275,6 +275,7 @@ impl Replica {
             damaged: self.copier.damaged()
                 + self.backfill.ranges()
                 + usize::from(cx.store.has_pending_imports(self.shard)),
+            uncopied: self.backfill.ranges(),
             producer_table_percent: self.state.producer_table_percent(),
             unsettled_transactions: self.state.transactions.unsettled(),
             halt: self.halted.as_ref().map(|halted| halted.reason),

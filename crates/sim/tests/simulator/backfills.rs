@@ -67,6 +67,8 @@ fn a_newcomer_follows_at_once_and_gets_its_vote_only_with_the_old_records() {
     while stage.role(SPARE) != Role::Follower {
         let leader = stage.replica(LEADER, HOME).unwrap();
         assert!(!leader.voters.contains(&SPARE), "it votes while it copies");
+        let own = stage.replica(SPARE, HOME).unwrap();
+        assert_eq!(own.damaged, own.uncopied, "it reports damage");
         stage.save(writer, ORDERS);
         stage.run_for(ms(150));
         assert!(applied(&stage, SPARE) > leader.applied, "it does not follow");
@@ -195,11 +197,9 @@ fn a_recovery_from_a_newcomer_alone_warns_of_the_old_records_and_keeps_the_new()
     [LEADER, OTHER].into_iter().for_each(|node| stage.restart(node, |disk| disk.wipe()));
     stage.disk(THIRD).wipe();
     stage.start(THIRD).unwrap();
-    assert!(stage.recover().shards[0].is_damaged);
-    stage.wait_for("the loss to be proven", |it| !it.plan_recovery().lost_slices.is_empty());
-    let plan = stage.plan_recovery();
+    let plan = stage.recover();
+    assert!(plan.shards[0].is_damaged);
     assert!(plan.lost_slices[&HOME].iter().all(|range| range.tag == ORDERS));
-    assert!(stage.confirm(&plan));
     let read = stage.read(ReadSpec::new([Tag::local(HOME, 101, 0)]));
     stage.wait_for("the new records", |it| it.seen(read) == new);
     stage.wait_for("a whole group", |it| {

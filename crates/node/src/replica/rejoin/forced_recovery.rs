@@ -125,6 +125,7 @@ impl Replica {
             joined,
             compacted_below,
             is_trimmed_ahead: self.is_trimmed_ahead(cx),
+            uncopied: self.uncopied_slices(cx),
             expects_from: expects_from.into_iter().filter(|_| cx.topology.format() >= 22).collect(),
         }
     }

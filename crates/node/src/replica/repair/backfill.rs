@@ -82,8 +82,13 @@ impl Backfill {
         self.waiting.len() + self.batches.iter().map(|it| it.gaps().len()).sum::<usize>()
     }
 
+    /// What has not been imported of them.
+    pub fn rest(&self) -> impl Iterator<Item = SliceRange> {
+        self.waiting.iter().copied().chain(self.batches.iter().flat_map(Batch::uncopied))
+    }
+
     pub fn tags(&self) -> impl Iterator<Item = Tag> {
-        self.waiting.iter().chain(self.batches.iter().flat_map(Batch::gaps)).map(|gap| gap.tag)
+        self.rest().map(|gap| gap.tag)
     }
 
     pub fn awaits(&self, id: u64) -> bool {
@@ -197,7 +202,7 @@ impl Replica {
         } else if let Some(batch) = backfill.batches.front_mut()
             && cx.ticks.is_multiple_of(NOTE_TICKS)
         {
-            batch.note_progress(self.shard, &mut cx.store);
+            batch.note_progress(self.shard, &self.state, &mut cx.store);
         }
     }
 
@@ -249,26 +254,26 @@ impl Replica {
                 backfill.begin_batch();
             }
             let mut batch = backfill.batches.pop_front()?;
-            let tags = batch.rest(self.shard, &cx.store);
+            let tags = batch.rest(self.shard, &self.state, &cx.store);
             let lacking = peers.iter().filter(|peer| batch.failures.get(peer) == Some(&true));
             let is_stuck = peers.iter().all(|peer| batch.failures.contains_key(peer));
             let (lacking, is_one_tag) = (lacking.count(), tags.len() == 1);
             if tags.is_empty() {
-                batch.note_progress(self.shard, &mut cx.store);
+                batch.note_progress(self.shard, &self.state, &mut cx.store);
                 backfill.batch_len = batch.next_len(backfill.batch_len);
                 if backfill.is_empty() {
                     tracing::info!(shard = %self.shard, "the old records have been copied");
                     cx.store.request_cut();
                 }
             } else if lacking == peers.len() || is_stuck && lacking > 0 && is_one_tag {
-                batch.note_progress(self.shard, &mut cx.store);
+                batch.note_progress(self.shard, &self.state, &mut cx.store);
                 batch.gaps().iter().for_each(|it| self.handle_damage(it.tag, it.after, it.through));
             } else if is_stuck && lacking > 0 {
                 // Each peer may lack another of its tags.
-                batch.note_progress(self.shard, &mut cx.store);
+                batch.note_progress(self.shard, &self.state, &mut cx.store);
                 backfill.batches.extend(batch.halves(true));
             } else if batch.is_too_long() {
-                batch.note_progress(self.shard, &mut cx.store);
+                batch.note_progress(self.shard, &self.state, &mut cx.store);
                 backfill.batch_len = (batch.gaps().len() / 2).max(batch::LEAST_LEN);
                 batch.halves(false).rev().for_each(|half| backfill.batches.push_front(half));
             } else {
@@ -320,7 +325,7 @@ impl Replica {
         if let Some(at) = backfill.batches.iter().position(|it| it.gaps().iter().any(covers)) {
             backfill.end_request(&mut cx.copy_pacer);
             let mut batch = backfill.batches.remove(at).expect("it was there just now");
-            batch.note_progress(self.shard, &mut cx.store);
+            batch.note_progress(self.shard, &self.state, &mut cx.store);
             for &gap in batch.gaps() {
                 if !self.backfill.waiting.insert(gap) {
                     self.handle_damage(gap.tag, gap.after, gap.through);

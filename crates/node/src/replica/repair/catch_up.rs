@@ -12,6 +12,7 @@
 //! and the [`window`] grows while the copy hardly gains on its shard. Requests that are out together
 //! name different tags, so each tag is copied in order.
 
+mod follow_first;
 mod slow_links;
 mod urgent_copy;
 mod window;
@@ -21,13 +22,13 @@ use std::ops::RangeInclusive;
 
 use raft::eraftpb::{self, MessageType};
 use tagline_log::shard::{Members, ShardState};
-use tagline_log::{LogEnd, NodeId, ShardId, Slice, SliceRange, Stamp, StoredSnapshot, Tag};
+use tagline_log::{LogEnd, NodeId, Slice, Stamp, StoredSnapshot, Tag};
 use tagline_store::WriteSeq;
 
 pub(super) use self::slow_links::PageRequests;
+use self::follow_first::COPY_FIRST_PAUSE_TICKS;
 use self::window::CopyWindow;
 pub(crate) use self::window::max_doublings;
-use super::backfill;
 use super::unrepairable::Search;
 use crate::context::Context;
 use crate::peer::message::{CopiedPage, Incarnation, Message};
@@ -38,9 +39,6 @@ use crate::replica::write::raft_log;
 /// least only if they fit in a few pages together.
 const TAGS_PER_WANT: RangeInclusive<usize> = 64..=65_536;
 const PAGES_PER_WANT: usize = 1 << window::SIZE_DOUBLINGS;
-/// A voter copies before it follows for no longer than this, and at most once in the longer time.
-const COPY_FIRST_TICKS: u64 = 100;
-const COPY_FIRST_PAUSE_TICKS: u64 = 300;
 
 #[derive(Default)]
 pub(crate) struct ReplicaFetcher {
@@ -297,38 +295,6 @@ impl Replica {
         self.follow_first_if_due(cx);
     }
 
-    /// Leaves the slices of the snapshot on offer to the backfill, unless they will soon be here. It is called only
-    /// on word from a peer: if all are lost, a recovery is better off with an older state that has no holes.
-    fn follow_first_if_due(&mut self, cx: &mut Context) {
-        let copier = &self.copier;
-        let Some(offer) = &copier.offer else { return };
-        let is_voter = offer.state.members.voters.contains(&cx.me);
-        let is_long = !offer.is_small && (!is_voter || self.applied.index == 0)
-            || cx.ticks >= offer.since_tick + COPY_FIRST_TICKS
-            || offer.since_tick < copier.follows_first_until_tick;
-        // An entry after all that this replica may once have acknowledged was committed by a majority
-        // of the others, which so has the earlier ones too.
-        let forgotten = if is_voter { Some(self.rejoin.floor()) } else { self.lost() };
-        let is_on_others = forgotten < Some(offer.committed);
-        if is_long
-            && is_on_others
-            && offer.state.format >= backfill::FORMAT
-            && self.halted.is_none()
-            && cx.store.has_room_for_new_replicas(0)
-            && !copier
-                .wants
-                .iter()
-                .any(|it| it.damaged_after.is_none() && self.is_catalog(it.tags[0].0))
-        {
-            self.defer_copy(cx);
-        }
-    }
-
-    /// The catalog is small, and of no use with a hole in it, so it is always copied first.
-    fn is_catalog(&self, tag: Tag) -> bool {
-        self.shard == ShardId::CONTROL && tag.space() == 0
-    }
-
     pub(crate) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
         let Some(page) = page else { return self.copier.fail(id) };
         if !self.is_intact(&page) {
@@ -411,33 +377,6 @@ impl Replica {
     pub(crate) fn is_copy_out_of_room(&self, cx: &Context) -> bool {
         (self.copier.is_catching_up() || !self.backfill.is_empty())
             && !self.has_room_to_catch_up(0, cx)
-    }
-
-    /// Gives up copying a snapshot's slices first, and has the store note that it lacks them. They are
-    /// then not served from here until they have been fetched.
-    pub(crate) fn defer_copy(&mut self, cx: &mut Context) {
-        let ReplicaFetcher { offer: Some(offer), wants, requests, .. } = &mut self.copier else {
-            return;
-        };
-        let deferred = wants.iter().filter(|want| want.damaged_after.is_none());
-        let deferred = BTreeMap::from_iter(deferred.flat_map(|want| want.tags.iter().copied()));
-        if deferred.is_empty() {
-            return;
-        }
-        wants.retain(|want| want.damaged_after.is_some());
-        requests.end_all();
-        let rest =
-            |(tag, _, through)| Some(SliceRange { tag, after: *deferred.get(&tag)?, through });
-        let ranges = Vec::from_iter(offer.state.tags.extents().filter_map(rest));
-        if offer.state.format >= backfill::FORMAT {
-            let unpaced_bytes = std::mem::take(&mut self.copier.unpaced_bytes);
-            let is_new = self.applied.index == 0;
-            return self.begin_backfill(ranges, if is_new { 0 } else { unpaced_bytes }, cx);
-        }
-        tracing::warn!(shard = %self.shard, "commits need this replica, so it copies old records later");
-        cx.store.condemn_all(self.shard, ranges);
-        offer.noting_cut = Some(cx.store.request_cut());
-        self.set_deferred_copy(true, cx);
     }
 
     /// Asks for as many pages as are wanted, and as the window allows.

@@ -182,7 +182,24 @@ impl Replica {
         let Operation::Command(Command::AcceptLoss(ranges)) = operation else { return false };
         let (lost, losses) = (self.lost_slices(cx), &self.state.losses);
         let is_repeat = |it: &SliceRange| losses.skip(it.tag, it.after) >= it.through;
-        !ranges.iter().all(|it| lost.binary_search(it).is_ok() || is_repeat(it))
+        // A recovery bans the disks that were silent, and those that were empty have only what this one has.
+        let is_only_survivor = self.state.recoveries.last().is_some_and(|it| {
+            (it.source.node, it.source.disk) == (cx.me, self.disk)
+                && it.others.iter().all(|other| other.end.index == 0)
+        });
+        let is_uncopied = |it: &SliceRange| {
+            is_only_survivor && self.is_backfilling() && cx.store.lacks(self.shard, *it)
+        };
+        !ranges.iter().all(|it| lost.binary_search(it).is_ok() || is_repeat(it) || is_uncopied(it))
+    }
+
+    /// What is lost if no other replica of the shard survives.
+    pub(crate) fn uncopied_slices(&self, cx: &Context) -> Vec<SliceRange> {
+        let mut ranges = Vec::from_iter(self.backfill.rest());
+        ranges.retain(|it| it.through > cx.store.trimmed(self.shard, it.tag));
+        ranges.sort_unstable();
+        ranges.truncate(MOST_REPORTED);
+        ranges
     }
 
     /// Moves each repair past what has been trimmed or given up, and ends those that need no more.

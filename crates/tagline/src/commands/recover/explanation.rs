@@ -23,8 +23,12 @@ pub(super) fn as_text(findings: &Findings) -> String {
     for (shard, ranges) in &plan.lost_slices {
         let ranges =
             Vec::from_iter(ranges.iter().map(|it| format!("  {}", lost_range(it, findings))));
+        let cause = match plan.shards.iter().any(|it| it.shard == *shard) {
+            true => "its only survivor had yet to copy these records",
+            false => "damage has taken these records from every replica",
+        };
         paragraphs.push(format!(
-            "Shard {shard}: damage has taken these records from every replica. They will be LOST, and \
+            "Shard {shard}: {cause}. They will be LOST, and \
              consumers will pass over them.\n{}",
             ranges.join("\n")
         ));

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use tagline_log::shard::ShardState;
 use tagline_log::{NodeId, ShardId, Slice, SliceMeta, SliceRange, Stamp, Tag};
 use tagline_store::Store;
 
@@ -28,6 +29,11 @@ pub(super) struct Batch {
     has_failed: bool,
 }
 
+/// Moves a stamp past what has been trimmed, or given up by an operator.
+fn skip_needless(tag: Tag, after: Stamp, shard: ShardId, state: &ShardState, store: &Store) -> Stamp {
+    state.losses.skip(tag, after.max(store.trimmed(shard, tag)))
+}
+
 impl Batch {
     pub fn new(gaps: Vec<SliceRange>) -> Self {
         Self { gaps, ..Self::default() }
@@ -43,12 +49,18 @@ impl Batch {
     }
 
     /// The tags that still lack slices, each with the stamp after which it does.
-    pub fn rest(&self, shard: ShardId, store: &Store) -> Vec<(Tag, Stamp)> {
-        let rest = |gap: &SliceRange| {
-            let after = gap.after.max(self.copied_through).max(store.trimmed(shard, gap.tag));
+    pub fn rest(&self, shard: ShardId, state: &ShardState, store: &Store) -> Vec<(Tag, Stamp)> {
+        let rest = |gap: SliceRange| {
+            let after = skip_needless(gap.tag, gap.after, shard, state, store);
             (after < gap.through).then_some((gap.tag, after))
         };
-        self.gaps.iter().filter_map(rest).collect()
+        self.uncopied().filter_map(rest).collect()
+    }
+
+    /// What has not been imported of its gaps.
+    pub fn uncopied(&self) -> impl Iterator<Item = SliceRange> {
+        let rest = |&gap: &SliceRange| SliceRange { after: self.copied_through.max(gap.after), ..gap };
+        self.gaps.iter().map(rest).filter(|gap| gap.after < gap.through)
     }
 
     /// Notes a page that ends at `through`, and leaves in it only the slices that are in the gaps.
@@ -74,13 +86,15 @@ impl Batch {
     }
 
     /// Narrows the store's gaps to what is left, so that readers and a restart need not wait for the rest.
-    pub fn note_progress(&mut self, shard: ShardId, store: &mut Store) {
+    pub fn note_progress(&mut self, shard: ShardId, state: &ShardState, store: &mut Store) {
         self.gaps.retain_mut(|gap| {
-            if gap.after < self.copied_through {
-                store.fill_gap(shard, *gap, self.copied_through);
-                gap.after = self.copied_through;
+            let copied = gap.after.max(self.copied_through);
+            let after = skip_needless(gap.tag, copied, shard, state, store);
+            if gap.after < after {
+                store.fill_gap(shard, *gap, after);
+                gap.after = after;
             }
-            gap.after.max(store.trimmed(shard, gap.tag)) < gap.through
+            after < gap.through
         });
     }
 

@@ -1,0 +1,75 @@
+//! When a replica accepts a snapshot without its slices, and leaves those to its [backfill].
+//!
+//! A new replica does so at once, unless there is little to copy. A voter first tries to copy what it has missed.
+
+use std::collections::BTreeMap;
+
+use tagline_log::{ShardId, SliceRange, Tag};
+
+use super::ReplicaFetcher;
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::replica::repair::backfill;
+
+/// A voter copies before it follows for no longer than this, and at most once in the longer time.
+const COPY_FIRST_TICKS: u64 = 100;
+pub(super) const COPY_FIRST_PAUSE_TICKS: u64 = 300;
+
+impl Replica {
+    /// Leaves the slices of the snapshot on offer to the backfill, unless they will soon be here. It is called only
+    /// on word from a peer: if all are lost, a recovery is better off with an older state that has no holes.
+    pub(super) fn follow_first_if_due(&mut self, cx: &mut Context) {
+        let copier = &self.copier;
+        let Some(offer) = &copier.offer else { return };
+        let is_voter = offer.state.members.voters.contains(&cx.me);
+        let is_long = !offer.is_small && (!is_voter || self.applied.index == 0)
+            || cx.ticks >= offer.since_tick + COPY_FIRST_TICKS
+            || offer.since_tick < copier.follows_first_until_tick;
+        // An entry after all that this replica may once have acknowledged was committed by a majority
+        // of the others, which so has the earlier ones too.
+        let forgotten = if is_voter { Some(self.rejoin.floor()) } else { self.lost() };
+        let is_on_others = forgotten < Some(offer.committed);
+        let mut copies = copier.wants.iter().filter(|want| want.damaged_after.is_none());
+        if is_long
+            && is_on_others
+            && offer.state.format >= backfill::FORMAT
+            && self.halted.is_none()
+            && cx.store.has_room_for_new_replicas(0)
+            && !copies.any(|want| self.is_catalog(want.tags[0].0))
+        {
+            self.defer_copy(cx);
+        }
+    }
+
+    /// The catalog is small, and of no use with a hole in it, so it is always copied first.
+    pub(super) fn is_catalog(&self, tag: Tag) -> bool {
+        self.shard == ShardId::CONTROL && tag.space() == 0
+    }
+
+    /// Gives up copying a snapshot's slices first, and has the store note that it lacks them. They are
+    /// then not served from here until they have been fetched.
+    pub(crate) fn defer_copy(&mut self, cx: &mut Context) {
+        let ReplicaFetcher { offer: Some(offer), wants, requests, .. } = &mut self.copier else {
+            return;
+        };
+        let deferred = wants.iter().filter(|want| want.damaged_after.is_none());
+        let deferred = BTreeMap::from_iter(deferred.flat_map(|want| want.tags.iter().copied()));
+        if deferred.is_empty() {
+            return;
+        }
+        wants.retain(|want| want.damaged_after.is_some());
+        requests.end_all();
+        let rest =
+            |(tag, _, through)| Some(SliceRange { tag, after: *deferred.get(&tag)?, through });
+        let ranges = Vec::from_iter(offer.state.tags.extents().filter_map(rest));
+        if offer.state.format >= backfill::FORMAT {
+            let unpaced_bytes = std::mem::take(&mut self.copier.unpaced_bytes);
+            let is_new = self.applied.index == 0;
+            return self.begin_backfill(ranges, if is_new { 0 } else { unpaced_bytes }, cx);
+        }
+        tracing::warn!(shard = %self.shard, "commits need this replica, so it copies old records later");
+        cx.store.condemn_all(self.shard, ranges);
+        offer.noting_cut = Some(cx.store.request_cut());
+        self.set_deferred_copy(true, cx);
+    }
+}
