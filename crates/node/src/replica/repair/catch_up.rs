@@ -25,8 +25,8 @@ use tagline_log::shard::{Members, ShardState};
 use tagline_log::{LogEnd, NodeId, Slice, Stamp, StoredSnapshot, Tag};
 use tagline_store::WriteSeq;
 
-pub(super) use self::slow_links::PageRequests;
 use self::follow_first::COPY_FIRST_PAUSE_TICKS;
+pub(super) use self::slow_links::PageRequests;
 use self::window::CopyWindow;
 pub(crate) use self::window::max_doublings;
 use super::unrepairable::Search;

@@ -30,7 +30,13 @@ pub(super) struct Batch {
 }
 
 /// Moves a stamp past what has been trimmed, or given up by an operator.
-fn skip_needless(tag: Tag, after: Stamp, shard: ShardId, state: &ShardState, store: &Store) -> Stamp {
+fn skip_needless(
+    tag: Tag,
+    after: Stamp,
+    shard: ShardId,
+    state: &ShardState,
+    store: &Store,
+) -> Stamp {
     state.losses.skip(tag, after.max(store.trimmed(shard, tag)))
 }
 
@@ -59,7 +65,8 @@ impl Batch {
 
     /// What has not been imported of its gaps.
     pub fn uncopied(&self) -> impl Iterator<Item = SliceRange> {
-        let rest = |&gap: &SliceRange| SliceRange { after: self.copied_through.max(gap.after), ..gap };
+        let rest =
+            |&gap: &SliceRange| SliceRange { after: self.copied_through.max(gap.after), ..gap };
         self.gaps.iter().map(rest).filter(|gap| gap.after < gap.through)
     }
 
