@@ -53,5 +53,7 @@ Against a model of a bottleneck with 3, 50 or 150 MB/s to spare, the throttle ta
 
 - If every whole replica is lost while a voter is copying, a recovery has its new entries and a hole, where it used to have an older state without one. Less is lost, but a job whose changelog has the hole cannot go on.
 - A plan warns of older records whenever the best log's replica is copying, even if another survivor has them.
+- A survivor that was leaving the shard gets no entries after a recovery. It serves only ranges that end within its state, and says that it lacks the others, although it may have their beginnings.
+  Before it said so, their loss could not be proven, which seed 16 of `cluster-recovery` showed.
 - Halted replicas, and clusters in format 21, still race. The window and the floor stay for them.
 - A shard has one page on its way at a time, so its copy is limited to 8 MiB in each round trip.

@@ -106,7 +106,10 @@ impl Replica {
         let has_all = is_trusted && self.state.last_stamp >= through;
         // A store that has lost track may have lost its ballot too. It then has a new id.
         let is_named = self.logged_disks().upcoming.counts(cx.me, self.disk);
-        if !has_all || !is_named {
+        let is_short_for_good = self.state.last_stamp < through && self.is_left_out_by_recovery(cx);
+        if is_short_for_good && tags.len() == 1 {
+            return self.send(peer, Message::Lacks { id, through }, cx);
+        } else if !has_all || !is_named {
             return self.send(peer, Message::Copied { id, page: None }, cx);
         }
         let mut trims = Vec::new();

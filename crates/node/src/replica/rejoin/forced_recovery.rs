@@ -269,6 +269,16 @@ impl Replica {
         self.state.recoveries.last().is_none_or(|own| own.rank() < recovery.rank())
     }
 
+    /// Whether it survived a recovery while it was leaving the shard, and so gets no further entries.
+    pub(crate) fn is_left_out_by_recovery(&self, cx: &Context) -> bool {
+        let is_left_out = |recovery: &Recovery| {
+            self.lacks(recovery) && recovery.others.iter().any(|it| it.node == cx.me)
+        };
+        !cx.wanted(self.shard).contains(&cx.me)
+            && !self.copier.is_catching_up()
+            && cx.recoveries.of(self.shard).is_some_and(is_left_out)
+    }
+
     /// A state that cannot be read does not show which recoveries it has had, but its log's term does.
     pub fn is_given_up_by(&self, recovery: &Recovery, cx: &Context) -> bool {
         let may_have_it = self.has_diverged() && self.log_end() >= recovery.end();
