@@ -184,7 +184,7 @@ These pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 - [task-weights.md](task-weights.md): tasks are placed by the processor time and memory that they take
 - [copy-pacing.md](copy-pacing.md): copies start slowly, and yield to commits
 - [following-first.md](following-first.md): a new replica follows at once, and copies history with spare capacity
-- [stand-ins.md](stand-ins.md): five voters while one rack of three is gone
+- [stand-ins.md](stand-ins.md): five voters while one rack of three is gone, which was tried and is not in use
 - [security.md](security.md): keeping others out of four protocols on one port
 - [slow-clients.md](slow-clients.md): one budget for half-sent requests, and evicting idle connections
 - [watching.md](watching.md): metrics and a console that cost nothing until asked

@@ -1,6 +1,9 @@
-# While one rack of three is gone, a shard has five voters
+# Five voters while one rack of three is gone: tried, and not in use
 
-**Decision.** A shard of three whose dead replica cannot be replaced gets a stand-in on each of the other two racks (`with_stand_ins` in `controller/src/replica_moves.rs`). The dead replica stays a voter.
+**State.** The controller's part was built, and passed its tests. On real processes the stand-ins were enrolled and made learners, and then never finished their polls, so the shards stayed at two copies.
+The cause was not traced. Probably a poll must cover the five wanted replicas, of which one is dead and two are the newcomers themselves (`node/src/replica/rejoin/poll.rs`). The commit "Give a shard two stand-ins" has the code, and the next one a case.
+
+**The design.** A shard of three whose dead replica cannot be replaced gets a stand-in on each of the other two racks (`with_stand_ins` in `controller/src/replica_moves.rs`). The dead replica stays a voter.
 When it is back and has copied what it missed, the rule that narrows any shard with too many replicas removes the stand-ins.
 
 ## The problem

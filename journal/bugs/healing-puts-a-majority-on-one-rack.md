@@ -12,5 +12,3 @@ The control shard no longer shrinks from five replicas to three onto two racks e
 **Cost.** With three racks and one away, a shard has two copies until the rack returns or an operator drains it. It used to have three after half a minute. So one more lost node now stops its shards, where only a second rack did.
 
 **Tests.** `healing_after_a_racks_loss_leaves_no_majority_on_one_rack` and `a_lost_rack_is_healed_onto_the_other_two_once_its_nodes_are_drained`, in `crates/controller/tests/controller/shards.rs`.
-
-**Later,** [stand-ins](../stand-ins.md) removed that cost, and kept the rule.

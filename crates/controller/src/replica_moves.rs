@@ -1,7 +1,6 @@
 //! Chooses the next moves of replicas and preferred leaders, for all shards in one pass.
 //!
 //! Every dead replica is replaced at once, unless that would give one rack a majority of its shard.
-//! A shard of three then gets two stand-ins beside it, until it is back or replaced.
 //! Other moves are not urgent. They wait until all replicas are alive,
 //! and then run side by side as long as no node takes part in two. They also wait for a node that is
 //! down, if one rack would get a majority without it.
@@ -35,8 +34,6 @@ pub(super) fn plan(catalog: &Catalog, health: &NodeHealth) -> BTreeMap<ShardId, 
     planner.apply(Planner::narrower);
     planner.apply(Planner::replacement);
     planner.apply(Planner::roomier_newcomer);
-    planner.apply(Planner::with_stand_ins);
-    planner.apply(Planner::without_stand_ins);
     if all_replicas_are_fresh(catalog, health) {
         planner.apply_where_free(Planner::evacuation);
         planner.apply_where_free(Planner::wider);
@@ -183,33 +180,6 @@ impl<'a> Planner<'a> {
         let is_given_up =
             || self.is_given_up(place, old) && !self.catalog.nodes.keys().any(is_better);
         (is_no_worse || is_recovered || self.is_spread(&step) || is_given_up()).then_some(step)
-    }
-
-    /// With one rack of three gone, a third replica would give one of the others a majority, and alone some
-    /// commits. Five voters have a minority on each rack, and can do without the dead one and any other.
-    /// Before format 22, their copies would not yield to the live load.
-    fn with_stand_ins(&self, _: ShardId, place: &Placement) -> Option<Placement> {
-        let absent = Vec::from_iter(place.replicas.iter().filter(|id| !self.fresh.contains(id)));
-        let is_awaited = |id: &NodeId| self.dead.contains(id) && !self.is_draining(*id);
-        let is_due = matches!(absent[..], [id] if is_awaited(id))
-            && (place.replicas.len(), place.leaving.len()) == (3, 0)
-            && self.catalog.format() >= 22;
-        let mut wide = is_due.then(|| place.clone())?;
-        for _ in 0..2 {
-            wide.replicas.push(self.spare(&wide, NOBODY).filter(|id| !self.full.contains(id))?);
-        }
-        (self.is_spread(&wide) && self.is_spread(place)).then_some(wide)
-    }
-
-    /// Stand-ins vote only together, so both go if one has no room.
-    fn without_stand_ins(&self, shard: ShardId, place: &Placement) -> Option<Placement> {
-        let (kept, stand_ins) = place.replicas.split_at_checked(3)?;
-        let is_stuck = kept.iter().any(|id| self.dead.contains(id))
-            && stand_ins.iter().any(|id| self.full.contains(id))
-            && stand_ins.iter().all(|&id| self.is_newcomer(shard, place, id))
-            && self.wanted_replicas(shard) == 3;
-        let leaving = [&place.leaving, stand_ins].concat();
-        is_stuck.then(|| Placement { replicas: kept.to_vec(), leaving, ..place.clone() })
     }
 
     /// Whether a wanted replica may still be copying the shard. A controller that has taken over since the

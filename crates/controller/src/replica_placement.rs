@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tagline_log::{NodeId, Placement, ShardId};
 use tagline_metadata::protocol::NodeHeartbeat;
-use tagline_metadata::{Catalog, Change, Settings};
+use tagline_metadata::{Catalog, Change};
 
 use super::replica_moves::{self, NodeHealth};
 
@@ -131,14 +131,7 @@ impl ReplicaPlacer {
             self.moves.insert(shard, (place.clone(), version));
             Change::Shard(shard, place)
         };
-        // Without this setting, stand-ins in the last shard would pass for the wanted number.
-        let replicas = catalog.data_replicas();
-        let widens = steps.values().any(|place| place.replicas.len() > replicas);
-        let has_dead = !health.dead.is_empty();
-        let settings = Settings { replicas: Some(replicas as u8), ..catalog.settings };
-        let pin = (widens && has_dead && catalog.settings.replicas.is_none())
-            .then_some(Change::Settings(settings));
-        pin.into_iter().chain(steps.into_iter().map(change)).collect()
+        steps.into_iter().map(change).collect()
     }
 
     fn health(&self, catalog: &Catalog) -> NodeHealth {

@@ -176,21 +176,12 @@ fn a_dead_replica_that_must_wait_for_its_rack_does_not_keep_another_from_being_r
     assert_eq!((exposed(&world.catalog), world.catalog.burden(1)), ([].into(), 0));
 }
 
-fn finish_upgrade(world: &mut World) {
-    world.live_nodes.values_mut().for_each(|node| node.newest_format = tagline_log::FORMAT);
-    world.run(millis(3000));
-    world.edit(Edit::RaiseFormat(tagline_log::FORMAT)).unwrap();
-}
-
 /// Nodes die and return while an operator drains them, adds shards and changes the number of replicas.
-fn play(seed: u64, has_stand_ins: bool) {
+fn play(seed: u64) {
     let mut rng = SmallRng::seed_from_u64(seed);
     let (nodes, racks) = (rng.random_range(4..=9), rng.random_range(3..=4));
     let racks = Vec::from_iter((0..nodes).map(|_| rng.random_range(0..racks)));
     let mut world = World::on_racks(&racks, 3, 0);
-    if has_stand_ins {
-        finish_upgrade(&mut world);
-    }
     let all = world.live_nodes.clone();
     for _ in 0..20 {
         let (mut before, id) = (world.catalog.clone(), NodeId(rng.random_range(1..=nodes)));
@@ -231,63 +222,5 @@ fn play(seed: u64, has_stand_ins: bool) {
 
 #[test]
 fn no_mix_of_faults_and_commands_gives_a_rack_a_needless_majority_and_every_move_ends() {
-    (0..300).for_each(|seed| play(seed, false));
-}
-
-#[test]
-fn nor_does_any_with_stand_ins() {
-    (0..300).for_each(|seed| play(seed, true));
-}
-
-/// Six nodes on three racks, of which the first has been dead for a minute. Gives the placements from before.
-fn without_a_rack(prepare: impl FnOnce(&mut World)) -> (World, Vec<BTreeSet<NodeId>>) {
-    let mut world = World::new(0);
-    finish_upgrade(&mut world);
-    world.run(millis(30_000));
-    let before = data_replicas(&world);
-    prepare(&mut world);
-    world.live_nodes.retain(|_, node| node.rack != "rack-0");
-    world.run(millis(60_000));
-    (world, before)
-}
-
-fn data_replicas(world: &World) -> Vec<BTreeSet<NodeId>> {
-    world.catalog.shards.values().skip(1).map(|it| it.holders().collect()).collect()
-}
-
-#[test]
-fn while_one_rack_of_three_is_gone_every_shard_can_lose_another_node() {
-    let mut nodes = BTreeMap::new();
-    let (mut world, before) = without_a_rack(|world| nodes = world.live_nodes.clone());
-    assert_eq!(exposed(&world.catalog), [].into());
-    for replicas in data_replicas(&world) {
-        let alive = replicas.iter().filter(|id| world.live_nodes.contains_key(id)).count();
-        assert_eq!((replicas.len(), alive), (5, 4));
-    }
-    assert_eq!(world.catalog.data_replicas(), 3);
-
-    world.live_nodes = nodes;
-    world.run(millis(30_000));
-    assert_eq!(data_replicas(&world), before, "the rack's return has needed more copies");
-}
-
-#[test]
-fn stand_ins_leave_once_the_lost_rack_is_drained() {
-    let (mut world, _) = without_a_rack(|_| {});
-    [3, 6].into_iter().for_each(|id| _ = world.edit(Edit::Drain(id, true)).unwrap());
-    world.run(millis(30_000));
-    assert!(data_replicas(&world).iter().all(|replicas| replicas.len() == 3));
-    assert_eq!((world.catalog.burden(3), world.catalog.burden(6)), (0, 0));
-}
-
-#[test]
-fn stand_ins_leave_a_shard_if_one_of_them_has_no_room() {
-    let (mut world, before) = without_a_rack(|world| world.is_copying = true);
-    assert!(data_replicas(&world).iter().all(|replicas| replicas.len() == 5));
-    world.small_node = Some(NodeId(1));
-    world.run(millis(5000));
-    for (place, before) in world.catalog.shards.values().skip(1).zip(before) {
-        let has_room = before.contains(&NodeId(1));
-        assert_eq!(place.replicas.len(), if has_room { 5 } else { 3 }, "{place:?}");
-    }
+    (0..300).for_each(play);
 }
