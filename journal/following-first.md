@@ -46,7 +46,10 @@ Such a recovery also took two runs of the command, where `recovery-from-a-half-c
 
 ## What was measured
 
-In `rebuild-delays-charges`, the median queue at the worst link went from 3 to 8 ms while replicas were rebuilt, and the busiest link from 49% to 65% full. That is one run on an overloaded host, whose latencies say nothing.
+In `rebuild-delays-charges`, the median queue at the worst link went from 3 to 8 ms while replicas were rebuilt, and the busiest link from 49% to 65% full. That was the first version, on an overloaded host, where the median charge went from 121 to 220 ms.
+On a calmer host the finished version took the queue from 1 to 2 ms, the link from 50% to 69%, and the median charge from 11 to 16 ms. **That is 1.45 times, and the target was 1.2.** Each is a single run.
+The median was already 14 to 15 ms in the first two seconds, while the copy was slow. So much of the rise is probably the third replica's live entries, which no throttle can spare. That was not measured apart.
+In `replica-never-catches-up`, the replica was in sync after 4 s, with one snapshot.
 Against a model of a bottleneck with 3, 50 or 150 MB/s to spare, the throttle takes over half of that, and keeps the median within 1.2 times (`node/src/catch_up_throttle/tests.rs`). The parts were not measured apart.
 
 ## What is left
