@@ -63,6 +63,9 @@ The changes lie in separate functions, so the profiles of the first two rows sho
 After them, the broker takes 7.6 µs an event, tasks 5.6, the log's thread 5.1 and the disk's threads 2.2. The work in the roofline's first six rows is about a quarter of that.
 The rest is spread over requests, rounds, wake-ups, copies and allocation.
 
+The standard load was compared only on a busy machine, at 500,000 events/s, three times in turn, with other changes between the two builds. In its profiles, lz4 went from 90–115 ns an event to 70–77,
+making and reading columns from 86–92 to 90–104, and decoding fields from 67–75 to 62–78. Its cores and latencies varied more between runs than between builds.
+
 With the mixed libraries, one run each: 100 producers held 400,000 events/s at 594 / 2,376 on 8.6 cores, and 500 held 150,000 at 150 / 2,540 on 6.8. The load took 15 and 20 cores.
 **That is far from the target's p99, and was not traced.** In the first, the write-ahead log's thread was twice as busy as with franz-go. librdkafka's small requests probably make entries below the 40 KiB that a value log takes.
 
