@@ -2,7 +2,7 @@
 //! at a rescale that gives ids other own partitions.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Drained, Keys, Movable, Once, Out, Packed, Placement, Time};
+use tagline_stream::{Archived, Drained, Keys, Movable, Once, Out, Packed, Placement, Time};
 
 use crate::events::Id;
 use crate::join::{Held, Join, pack};
@@ -37,6 +37,8 @@ pub enum Entry {
         dropped: Time,
         forgotten: Time,
     },
+    ArchivedImpression(Archived<Packed, Held>),
+    ArchivedCharge(Archived<Packed, ()>),
 }
 
 impl<V: Version> Join<V> {
@@ -79,12 +81,9 @@ impl<V: Version> Movable for Join<V> {
 
     fn take_archived(&mut self) -> Drained<(Id, V::Entry)> {
         let charges = self.charges.as_ref().map(Once::drain_archive).into_iter().flatten();
-        let charge = |(key, ts): (Packed, Time)| {
-            (key.text(), Entry::Charges { id: key.text(), times: vec![ts] }.into())
-        };
-        let impression = |(key, held, expiry): (Packed, Held, Time)| {
-            (key.text(), Entry::Impression { key, held, expiry }.into())
-        };
+        let charge = |it: Archived<Packed, ()>| (it.key.text(), Entry::ArchivedCharge(it).into());
+        let impression =
+            |it: Archived<Packed, Held>| (it.key.text(), Entry::ArchivedImpression(it).into());
         let impressions = self.held.drain_archive().map(move |it| it.map(impression));
         Box::new(charges.map(move |it| it.map(charge)).chain(impressions))
     }
@@ -128,6 +127,19 @@ impl<V: Version> Movable for Join<V> {
                 let key = pack(&id);
                 let charges = self.charges.as_mut().expect("version 2 has no such entries");
                 times.into_iter().for_each(|ts| charges.insert(&key, ts, logged));
+            }
+            Entry::ArchivedImpression(it) => {
+                let other =
+                    self.held.get_held(&it.key).map(|(other, expiry)| (other.charged, expiry));
+                if other <= Some((it.value.charged, it.expiry)) {
+                    self.held.insert_archived(&it, self.expiry(logged));
+                }
+            }
+            Entry::ArchivedCharge(it) => {
+                self.charges
+                    .as_mut()
+                    .expect("version 2 has no archive")
+                    .insert_archived(it, logged);
             }
             Entry::Floors { dropped, forgotten } => {
                 self.held.raise_floor(dropped);

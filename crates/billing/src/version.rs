@@ -71,7 +71,12 @@ impl From<Entry> for Entry2 {
             Entry::Impression { key, held, expiry } => Self::Impression { key, held, expiry },
             Entry::Click { id, click } => Self::Click { id, click: click.into() },
             Entry::Floor { partition, floor } => Self::Floor { partition, floor },
-            Entry::Charges { .. } | Entry::Floors { .. } => unreachable!("it remembers no charges"),
+            Entry::Charges { .. }
+            | Entry::Floors { .. }
+            | Entry::ArchivedImpression(_)
+            | Entry::ArchivedCharge(_) => {
+                unreachable!("it remembers no charges, and has no archive")
+            }
         }
     }
 }

@@ -148,6 +148,28 @@ fn archives_follow_their_ids_through_rescales_and_are_trimmed_in_the_old_tags() 
 }
 
 #[test]
+fn archived_entries_keep_their_age_in_a_repartitioning_and_so_can_still_be_given_up() {
+    for is_short_of_room in [false, true] {
+        let mut it = with_defaults(2);
+        let ids = Vec::from_iter((0..100).map(|id| id.to_string()));
+        ids.iter().for_each(|id| it.show(id, START));
+        it.pass(20 * HOUR);
+        it.job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
+        it.pass(MINUTE);
+        ids[..50].iter().for_each(|id| it.click(id, START));
+        assert_eq!(it.settle(), ["charged"; 50]);
+        match is_short_of_room {
+            true => (0..20).for_each(|_| it.job.announce_shortage(Full)),
+            false => it.pass(6 * HOUR),
+        }
+        it.job.run();
+        ids[50..].iter().for_each(|id| it.click(id, START));
+        it.pass(2 * DAY);
+        assert_eq!(it.settle(), ["expired"; 50]);
+    }
+}
+
+#[test]
 fn full_disks_cost_old_impressions_and_clicks_before_charges_and_nothing_of_the_last_hour() {
     let mut it = with_defaults(1);
     assert_eq!(it.pair("charged", START), "charged");
@@ -207,7 +229,7 @@ fn waiting_clicks_take_little_memory_and_a_takeover_reads_few_of_them() {
     assert!(it.job.memory_bytes() < 40 * CLICKS, "{}", it.job.memory_bytes());
     it.job.crash();
     let (restored, all) = (it.job.restored_bytes(), it.job.changelog_bytes() as u64);
-    assert!(restored < all / 2, "{restored} of {all}");
+    assert!(restored < all / 4, "{restored} of {all}");
     it.show("77", START);
     assert_eq!(it.settle(), ["charged"]);
     it.pass(DAY + HOUR);

@@ -32,6 +32,9 @@ const HANDOVER_STORE: usize = FIRST_ADDED_STORE - 1;
 const FIRST_ANNEX: usize = 1 << 27;
 /// How many annexes one store can have.
 const ANNEX_SLOTS: usize = 32;
+/// A takeover reads the whole marker that has a sealed index. So a commit gets none if tables that are seldom read give
+/// it this many blocks, as in a storm of entries that nobody wants. One of its own follows.
+const BULKY_BLOCKS: usize = 8;
 /// What any marker may spend on renewals, however little else it carries.
 const BASE_RENEWAL_BYTES: usize = 4 << 10;
 /// Most commits touch only the stores that have changed. All are reviewed after so many commits, or after
@@ -108,6 +111,8 @@ pub struct Changelog {
     is_review_due: bool,
     /// Set if the next commit is to [compact](Changelog::compact).
     is_compaction_due: bool,
+    /// Set if the last commit was too bulky for a sealed index that was due.
+    is_seal_due: bool,
     /// The place from which the last commit must be replayed, and the stamp that was found for it.
     replay_start: (u64, Option<Stamp>),
     /// The place and the store of each arena's delta that is not known to be saved.
@@ -151,6 +156,7 @@ impl Changelog {
             unreviewed: (0, 0),
             is_review_due: true,
             is_compaction_due: false,
+            is_seal_due: false,
             replay_start: (0, None),
             unsaved: VecDeque::new(),
             scratch: Vec::new(),
@@ -285,7 +291,9 @@ impl Changelog {
         start_before: impl FnOnce(u64) -> Option<Stamp>,
     ) -> Stamp {
         let (commits, bytes) = (self.unreviewed.0 + 1, self.unreviewed.1 + self.pending_bytes());
-        let is_review = self.is_review_due
+        let may_seal = bytes < BULKY_BLOCKS * self.sizes.block_bytes || !self.is_bulky();
+        let is_review = std::mem::take(&mut self.is_seal_due)
+            || self.is_review_due
             || self.is_compaction_due
             || commits >= REVIEW_COMMITS
             || bytes >= REVIEW_BLOCKS * self.sizes.block_bytes;
@@ -303,10 +311,9 @@ impl Changelog {
         for (index, store) in self.stores.iter().enumerate() {
             if is_review || self.changed.has(index) {
                 let mut store = store.borrow_mut();
-                store
-                    .as_arena()
-                    .into_iter()
-                    .for_each(|arena| arena.prepare_commit(place, self.most_blocks));
+                if let Some(arena) = store.as_arena() {
+                    self.is_seal_due |= arena.prepare_commit(place, self.most_blocks, may_seal);
+                }
                 if store.pending_bytes() > 0 {
                     self.scratch.clear();
                     store.write_delta(place, &mut self.scratch);
@@ -330,6 +337,17 @@ impl Changelog {
         let start = self.replay_start.1.unwrap_or_default();
         put(out, &(0_usize, place - self.needed_from, start));
         start
+    }
+
+    fn is_bulky(&self) -> bool {
+        let seldom_read = self.arenas().filter(|arena| arena.is_seldom_read);
+        let bytes: usize = seldom_read.map(|arena| super::Store::pending_bytes(&*arena)).sum();
+        bytes >= BULKY_BLOCKS * self.sizes.block_bytes
+    }
+
+    /// Whether the last commit should be followed at once by another, for a sealed index.
+    pub fn is_seal_due(&self) -> bool {
+        self.is_seal_due
     }
 
     /// Has the next commit write some of the oldest entries again, so that more of the changelog can be trimmed.

@@ -7,6 +7,8 @@ use std::marker::PhantomData;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
+
 use super::block_store::{BlockStore, Drained, Entry, drain};
 use super::keys::keys_of;
 use super::{Floor, Moment, Shed, ShedScope, View};
@@ -16,6 +18,18 @@ use crate::keys::Keys;
 use crate::packed::Packed;
 use crate::round_trip::assert_readable;
 use crate::schema::codec::Codec;
+
+/// An entry that has been taken out of an archive, on its way to another partition.
+#[derive(Serialize, Deserialize)]
+pub struct Archived<K, V> {
+    /// Its key.
+    pub key: K,
+    /// Its value.
+    pub value: V,
+    /// Its expiry, or in a `Once` its time.
+    pub expiry: Time,
+    pub(crate) born: Time,
+}
 
 /// A map whose entries each have an expiry in event time. Made by
 /// `State::expiring` or `State::expiring_once`.
@@ -198,6 +212,13 @@ impl<K: Data, V: Data> Expiring<K, V> {
     /// floor to its expiry. Only a map from `State::expiring_once` heeds
     /// the cap.
     pub fn insert_capped(&mut self, key: &K, value: &V, expiry: Time, cap: Time) {
+        let born = self.arena.borrow().birth(self.moment.get().logged);
+        self.write(key, value, expiry, born);
+        self.floor.iter().for_each(|floor| floor.borrow_mut().offer(born, expiry, cap));
+    }
+
+    #[inline(always)]
+    fn write(&mut self, key: &K, value: &V, expiry: Time, born: Time) {
         self.encode_key(key);
         self.value.clear();
         put(&mut self.value, value);
@@ -205,11 +226,9 @@ impl<K: Data, V: Data> Expiring<K, V> {
             assert_readable(key, &self.key);
             assert_readable(value, &self.value);
         }
-        let born = self.arena.borrow().birth(self.moment.get().logged);
         self.codec.finish(&mut self.value, 0);
         let (key, form, value) = (&self.key, self.codec.form(), &self.value);
         self.arena.borrow_mut().write(Entry { key, form, value, expiry, born });
-        self.floor.iter().for_each(|floor| floor.borrow_mut().offer(born, expiry, cap));
     }
 
     /// Removes the key before its time.
@@ -266,12 +285,25 @@ impl<K: Data, V: Data> Expiring<K, V> {
         found.into_iter().map(|it| it.1).collect()
     }
 
-    /// Takes each key, value and expiry out of its archive, for `Movable::take_archived`.
-    pub fn drain_archive(&self) -> Drained<(K, V, Time)> {
+    /// Takes each entry out of its archive, for `Movable::take_archived`.
+    pub fn drain_archive(&self) -> Drained<Archived<K, V>> {
         let codec = self.codec.clone();
-        drain(self.arena.clone(), move |it| {
-            (recall(it.key), codec.recall(it.form, it.value), it.expiry)
+        drain(self.arena.clone(), move |Entry { key, form, value, expiry, born }| Archived {
+            key: recall(key),
+            value: codec.recall(form, value),
+            expiry,
+            born,
         })
+    }
+
+    /// As [`Expiring::insert_capped`], for an entry that has come from an archive. It keeps its age, unless the one that
+    /// it replaces is younger. So it is held no longer than it would have been, and can still be shed.
+    pub fn insert_archived(&mut self, entry: &Archived<K, V>, cap: Time) {
+        self.encode_key(&entry.key);
+        let replaced = self.arena.borrow_mut().get(&self.key).map(|it| it.born);
+        let (born, now) = (entry.born.max(replaced.unwrap_or(Time::MIN)), self.moment.get().logged);
+        self.write(&entry.key, &entry.value, entry.expiry, born);
+        self.floor.iter().for_each(|it| it.borrow_mut().offer_old(born, now, entry.expiry, cap));
     }
 }
 

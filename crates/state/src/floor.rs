@@ -105,6 +105,15 @@ impl Floor {
         self.add((born, is_capped), Offer { expiry, excess: expiry.abs_diff(offered) });
     }
 
+    /// The same for an entry that was born some time before `now`. Its offer goes straight to the period that suits it.
+    pub(crate) fn offer_old(&mut self, born: Time, now: Time, expiry: Time, cap: Time) {
+        let (offered, is_capped) = (expiry.min(cap), cap < expiry);
+        let end = period_end(born, now.max(born), self.arena.borrow().least_age());
+        if expiry < Time::MAX && (!is_capped || offered >= self.arena.borrow().cutoff().expiry) {
+            self.add((end, is_capped), Offer { expiry, excess: expiry.abs_diff(offered) });
+        }
+    }
+
     fn add(&mut self, key: OfferKey, offer: Offer) {
         if self.offers.get(&key).is_none_or(|old| offer.is_better_than(*old, key.1)) {
             self.offers.insert(&key, offer);
@@ -117,9 +126,7 @@ impl Floor {
     fn merge_periods(&mut self, now: Time) {
         let (least_age, mut moves) = (self.arena.borrow().least_age(), Vec::new());
         self.offers.for_each(|key, &offer| {
-            let length = 1 << (now.saturating_sub(key.0).clamp(0, least_age) / PERIODS + 1).ilog2();
-            // Format 20 stored the end of a period that was still open.
-            let end = (key.0 | (length - 1)).min(now);
+            let end = period_end(key.0, now, least_age);
             moves.extend((end != key.0).then_some((key, end, offer)));
         });
         moves.iter().for_each(|(key, ..)| _ = self.offers.remove(key));
@@ -164,6 +171,13 @@ impl Floor {
         due.iter().for_each(|key| _ = self.offers.remove(key));
         (self.next_born, self.next_expiry) = (next_born, next_expiry);
     }
+}
+
+/// The last birth of the period that has this one, once an entry is born at `now`.
+fn period_end(born: Time, now: Time, least_age: Time) -> Time {
+    let length = 1 << (now.saturating_sub(born).clamp(0, least_age) / PERIODS + 1).ilog2();
+    // Format 20 stored the end of a period that was still open.
+    (born | (length - 1)).min(now)
 }
 
 impl Shed for Floor {

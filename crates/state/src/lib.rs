@@ -62,7 +62,7 @@ pub use changed::ChangeFlag;
 pub use changelog::{Changelog, Fetch};
 pub use cpu::{prefetch, prefetch_whole};
 pub use dropped::dropped_store;
-pub use expiring::Expiring;
+pub use expiring::{Archived, Expiring};
 pub use expiring_lists::ExpiringLists;
 pub use floor::{Floor, Offer, OfferKey};
 pub use index::hash as key_hash;

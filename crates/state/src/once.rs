@@ -10,7 +10,7 @@ use std::rc::Rc;
 use crate::block_store::{BlockStore, Drained};
 use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, Time, recall};
-use crate::expiring::Expiring;
+use crate::expiring::{Archived, Expiring};
 use crate::keys::Keys;
 use crate::shed::{Shed, ShedScope};
 
@@ -114,12 +114,19 @@ impl<K: Data> Once<K> {
     ///
     /// The cost grows with the number of times that a key has. If that may be large, make the time part of the key.
     pub fn insert(&mut self, key: &K, time: Time, logged: Time) {
+        let (others, latest) = self.times_with(key, time);
+        self.times.insert_capped(key, &others, latest, logged);
+    }
+
+    /// The key's times with one more: all but the latest, and that.
+    #[inline]
+    fn times_with(&mut self, key: &K, time: Time) -> (Vec<Time>, Time) {
         let (floor, mut latest, mut others) = (self.floor(), time, Vec::new());
         for known in self.times_of(key).filter(|&it| it != time) {
             others.extend(Some(known.min(latest)).filter(|&it| it > floor || it == time));
             latest = latest.max(known);
         }
-        self.times.insert_capped(key, &others, latest, logged);
+        (others, latest)
     }
 
     /// No event that has been forgotten was later than this.
@@ -149,8 +156,20 @@ impl<K: Data> Once<K> {
     }
 
     /// Takes each key and time out of its archive, for `Movable::take_archived`.
-    pub fn drain_archive(&self) -> Drained<(K, Time)> {
-        Box::new(self.times.drain_archive().map(|it| it.map(|(key, _, time)| (key, time))))
+    pub fn drain_archive(&self) -> Drained<Archived<K, ()>> {
+        let without_value =
+            |Archived { key, expiry, born, .. }| Archived { key, value: (), expiry, born };
+        Box::new(self.times.drain_archive().map(move |it| it.map(without_value)))
+    }
+
+    /// As [`Once::insert`], for an event that has come from an archive. It keeps its age.
+    pub fn insert_archived(
+        &mut self,
+        Archived { key, expiry, born, .. }: Archived<K, ()>,
+        logged: Time,
+    ) {
+        let (value, expiry) = self.times_with(&key, expiry);
+        self.times.insert_archived(&Archived { key, value, expiry, born }, logged);
     }
 
     fn times_of<Q>(&mut self, key: &Q) -> impl Iterator<Item = Time> + use<K, Q>

@@ -36,8 +36,8 @@ pub use tagline_state::Packed;
 pub use tagline_state::ProgressCounter;
 pub use tagline_state::Shed;
 pub use tagline_state::Time;
+pub use tagline_state::{Archived, Data, Drained, Key, Novelty, Once};
 pub use tagline_state::{Budget, CacheFile, Expiring, Keys, Lookup, Memory, Queues, Sizes, Table};
-pub use tagline_state::{Data, Drained, Key, Novelty, Once};
 pub use tagline_worker::{Supervisor, ThreadId, Worker};
 
 /// Has `cargo test` run the examples of the job guide.

@@ -143,6 +143,9 @@ impl Task {
         outputs.extend(self.aging.commit(&self.lanes));
         self.save_trim_point();
         self.markers.commit(&mut self.changelog, outputs, progress);
+        if self.changelog.is_seal_due() {
+            self.markers.commit(&mut self.changelog, Vec::new(), progress);
+        }
         self.meter.note_commit(self.markers.end());
         self.note_commit();
     }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use bytesize::ByteSize;
 use serde::Serialize;
 use tagline_log::NodeId;
 
@@ -21,6 +22,8 @@ const FITTING_SHARE: f64 = 0.875;
 const ADVISED_SHARE: f64 = 0.75;
 /// A changelog takes up to this much of the disk for each byte of state.
 const LOG_OVERHEAD: f64 = 1.5;
+/// A move of state copies the archives twice, into shuffled entries and then into changelogs, before it frees them.
+const MOVE_FACTOR: u64 = 3;
 /// Entries are dropped somewhat after their time. Beyond an eighth and this, it is a watermark that holds them.
 const DROP_DELAY_MS: u64 = 30_000;
 
@@ -124,6 +127,24 @@ impl<'a> Forecast<'a> {
 }
 
 impl Status {
+    /// Why the disks cannot take a move of this job's state to other partitions, if they cannot. Nothing can be given up
+    /// during a move, so one that filled the disks would never end.
+    pub fn lack_of_room_to_move(&self, job: &str) -> Option<String> {
+        let by_node = reaches_by_node(self.tasks.iter().filter(|it| it.job == job), &self.shards);
+        self.nodes.iter().filter(|node| node.up).find_map(|node| {
+            let spare: u64 = by_node.get(&NodeId(node.id))?.iter().map(|it| it.spare_bytes).sum();
+            let [needed, room] = [spare * MOVE_FACTOR, node.room_bytes].map(ByteSize);
+            (needed > room).then(|| {
+                format!(
+                    "moving its state needs {needed} on node {}, which has room for {room}. Add disk \
+                     space, or run `tagline job upgrade {job}` with a shorter grace or horizon, and \
+                     set those back after the rescale",
+                    node.id
+                )
+            })
+        })
+    }
+
     /// Adds each job's reach, and the warnings about disks that are full or that a job will fill.
     pub(super) fn judge_room(&mut self) {
         let mut explained = Vec::new();

@@ -108,14 +108,14 @@ impl<'a> Delta<'a> {
 
 impl BlockStore {
     /// Called before each commit, which will be at `place`. The task's largest store that is fetched on demand has
-    /// `most_blocks`.
-    pub fn prepare_commit(&mut self, place: u64, most_blocks: u64) {
+    /// `most_blocks`. Says whether a sealed index is due that the commit may not have.
+    pub fn prepare_commit(&mut self, place: u64, most_blocks: u64, may_seal: bool) -> bool {
         let most_bytes = MAX_SPREAD * self.ring.memory.sizes().block_bytes as u64;
         let last = self.ring.get(self.ring.live().end.wrapping_sub(1));
         if last.is_some_and(|it| place.saturating_sub(it.summary.place) > most_bytes) {
             self.close_block();
         }
-        self.plan_seal(place, most_blocks);
+        self.plan_seal(place, most_blocks, may_seal)
     }
 
     /// Notes which markers have the commit at `place`, now that all of them are saved.

@@ -138,15 +138,15 @@ impl BlockStore {
     }
 
     /// Decides whether the commit at `place` gets an index. The task's largest store that is fetched on demand has
-    /// `most_blocks`.
-    pub(super) fn plan_seal(&mut self, place: u64, most_blocks: u64) {
+    /// `most_blocks`. Says whether one is due that it may not have. One that was demanded goes anyway.
+    pub(super) fn plan_seal(&mut self, place: u64, most_blocks: u64, may_seal: bool) -> bool {
         let (live, sizes) = (self.ring.live(), self.ring.memory.sizes());
         if let Some(end) = self.seals.demanded.take() {
             self.seals.planned = Some(self.seals.unsealed.partition_point(|it| it.0 < end));
-            return;
+            return false;
         }
         let Some(recent_from) = self.recent_from().filter(|_| self.seals.unsaved.is_none()) else {
-            return;
+            return false;
         };
         let closed_end = live.end - u64::from(self.open.is_some());
         let end = closed_end.min(self.unlogged.first_unsaved().unwrap_or(u64::MAX));
@@ -159,10 +159,12 @@ impl BlockStore {
         };
         let gap = place.saturating_sub(recent_from);
         let is_overdue = gap > most_gap * sizes.block_bytes as u64;
-        if ready >= usual || is_overdue && (ready > 0 || self.seals.unsealed.is_empty()) {
+        let is_due = ready >= usual || is_overdue && (ready > 0 || self.seals.unsealed.is_empty());
+        if is_due && may_seal {
             self.seals.planned = Some(ready.min(4 * usual) as usize);
             self.unlogged.note_news(true);
         }
+        is_due && !may_seal
     }
 
     pub(super) fn write_seal(&mut self, place: u64, out: &mut Vec<u8>) {

@@ -67,7 +67,7 @@ impl Harness {
     fn commit(&mut self) {
         while self.arena.drop_expired_block() || self.arena.cool() {}
         self.serve_fetches();
-        self.arena.prepare_commit(self.end, 0);
+        self.arena.prepare_commit(self.end, 0, true);
         let mut delta = Vec::new();
         self.arena.write_delta(self.end, &mut delta);
         note_saved(&mut self.arena, self.end);

@@ -59,6 +59,11 @@ impl RescaleArgs {
         let mut stages = String::new();
         if let Some(edit) = rescaling.edit {
             catalog.judge(&edit)?;
+            if rescaling.moves_state
+                && let Some(lack) = admin.status().await.lack_of_room_to_move(name)
+            {
+                bail!("nothing was changed in {name}, since {lack}");
+            }
             stages.extend(rescaling.stages.iter().map(|stage| format!("\n  {stage}")));
             stages.extend(
                 rescaling
