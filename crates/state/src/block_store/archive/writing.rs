@@ -15,7 +15,7 @@ use super::builder::{Builder, PAGE_BLOCKS};
 use crate::encoding::{Time, put};
 
 /// The most blocks of one segment. That bounds how much is sorted in one step.
-const MAX_BLOCKS: u64 = 32 << 10;
+const MAX_BLOCKS: usize = 32 << 10;
 /// An entry stays in the index for at least this part of a period, so that events that are a little late wait for no page.
 const LEAST_AGE_SHARE: Time = 4;
 /// So many pages may be on their way to the log.
@@ -55,8 +55,8 @@ pub(super) struct Writing {
     attempt: Option<Attempt>,
     /// How many attempts have been begun.
     attempts: u64,
-    /// No attempt begins before this age.
-    next_age: Time,
+    /// The age at which the next attempt begins, once that is known.
+    due_age: Option<Time>,
 }
 
 impl Writing {
@@ -139,26 +139,37 @@ impl BlockStore {
         step
     }
 
-    fn begin_attempt(&mut self, archive: &mut Archive) -> Option<Attempt> {
-        let (age, live, tag) = (self.clocks.age, self.ring.live(), archive.tag?);
-        let born_before = age.saturating_sub(self.archiving_age(archive)?);
+    /// How many blocks are to be archived now, if it is time for that.
+    fn blocks_due(&self, archive: &mut Archive, tag: Tag) -> Option<usize> {
+        let (age, archiving_age) = (self.clocks.age, self.archiving_age(archive)?);
         // Tasks differ in their periods, so that they do not all write their segments at the same time.
         let full_ms = self.sizes().archive_period_ms;
         let period_ms = full_ms - full_ms * Time::from(tag.index() % 31) / 128;
-        let first_born = self.ring.get(live.start)?.summary.last_born;
-        if age < archive.writing.next_age || first_born >= born_before.saturating_sub(period_ms) {
+        let due_age = archive.writing.due_age.take();
+        let first_born = self.ring.get(self.ring.live().start)?.summary.last_born;
+        let due_age = due_age.unwrap_or(first_born.saturating_add(archiving_age + period_ms));
+        if age < due_age {
+            archive.writing.due_age = Some(due_age);
             return None;
         }
-        let summaries = self.ring.iter().map(|(_, block)| &block.summary).take(MAX_BLOCKS as usize);
-        let old = summaries.take_while(|it| it.last_born < born_before);
+        let old = self.ring.iter().take_while(|it| it.1.summary.last_born < age - archiving_age);
+        // Renewals mix old entries with new ones, so that no block may ever look old.
+        let has_no_minimum = archive.indexed_for == 0 && self.clocks.lifetime == 0;
+        let least = if has_no_minimum { self.live_blocks() as usize / 2 } else { 0 };
+        let count = Some(old.count().max(least)).filter(|&it| it > 0)?;
+        archive.writing.due_age = Some(if count > MAX_BLOCKS { age } else { age + period_ms });
+        Some(count.min(MAX_BLOCKS))
+    }
+
+    fn begin_attempt(&mut self, archive: &mut Archive) -> Option<Attempt> {
+        let (live, tag, full_ms) = (self.ring.live(), archive.tag?, self.sizes().archive_period_ms);
+        let old = self.ring.iter().take(self.blocks_due(archive, tag)?).map(|it| &it.1.summary);
         let mut expiries = Vec::from_iter(old.map(|it| it.review.min(it.last_expiry)));
         let blocks = live.start..live.start + expiries.len() as u64;
         let usual = *expiries.select_nth_unstable((blocks.end - blocks.start) as usize / 2).1;
         if blocks.end == live.end {
             self.close_block();
         }
-        let is_behind = blocks.end - blocks.start == MAX_BLOCKS;
-        archive.writing.next_age = if is_behind { age } else { age + period_ms };
         archive.writing.attempts += 1;
         let last_expiry = usual.max(self.clocks.watermark).saturating_add(self.least_age());
         Some(Attempt {
