@@ -44,11 +44,14 @@ Only the last was built. The figures of the others are calculated for 2,000,000 
 
 - The seeded model lost a `duplicate` in its first run. An event that an old task of a rescale had forwarded waited for a page, and the move of state went on meanwhile. Before archives, nothing could wait during a move.
 - `Table::prefetch` asked for nothing if the key was decoded. Once that key was removed, the next lookup went to the overflow, where another key's block might be only in the log. Any table on demand had this fault.
+- A tester let the archive grow until it was shed, and then changed the partitioner. The move filled the disk and never ended. Moved entries had also got new births, so that all counted as promised.
+  They now keep their births, and the command is refused unless there is room for three times the archives. To shed during a move would be better, but notices come with the input, which waits.
+- The simulator made two segments in 18 seeds. A segment was due when the first block looked old, but a store that is renewed often mixes old entries with new ones in every block. Now the time is fixed in advance, and a `Once` archives at least half of its blocks.
 - By reading: the floor that an upgrade from version 2 inherits left out what was archived before the partition's first event.
 
 ## Limits
 
-- A repartitioning pauses the job while the archives move, and their entries are then indexed again for their first period. At a full day and week that is about 30 times the state that it moved before.
+- A repartitioning pauses the job while the archives move, and their entries are then in the index until the blocks before them are archived. At a full day and week that is about 17 times the state that it moved before.
 - After a shuffled stage is regrouped, several tasks share the old segments and none trims them. The old generation's tags are deleted once no task needs any.
 - Clicks with old times are not paced. Each reads three or four pages, and its task waits meanwhile.
 - A task with a `marker-interval` writes one page for each archive in each interval. If that is too slow, entries stay in the index.

@@ -70,7 +70,7 @@ By calculation, a day at the default parameters rewrites each charge about six t
 
 The figures for a day at 2,000,000 events/s are calculated. There are 3.5 billion charges, which take 10 GB of memory and 55 GB as live state, beside 49 GB of impressions.
 They share the impressions' changelog, which is trimmed only from its start. So old charges are written again whenever it has grown to four times the live state, and it takes up to 420 GB on each replica where it took 120 GB.
-A week in this store is therefore too dear. A model of immutable segments by event time took 14 bytes for a charged id and no index in memory, and is the way to a longer default. `State::once` hides the store, so that needs no change to jobs.
+A week in this store is therefore too dear. A model of immutable segments by event time took 14 bytes for a charged id and no index in memory, and is the way to a longer default. That has since been built: see [archives](archives.md). The default is now a week.
 
 ## How it is tested
 

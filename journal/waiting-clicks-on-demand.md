@@ -24,5 +24,6 @@ Each click was three entries: its queue's span, the click, and its timer. All we
 - **No commit can come while an event waits.** So when timers have come of age, the task takes no further event before it has fired them. Otherwise a minute of a storm would be one commit.
 - **A day has 21,600 periods of four seconds,** and each had a queue in memory. Under a long grace, neighbours now share one.
 - **A rescale leaves these blocks in the old changelog,** like impressions. To copy them, it would have to read the whole changelog.
+- **A takeover reads the whole marker that has a sealed index,** and in a storm every marker is full. With two million clicks it read 215 MB, for 18 MB of fingerprints. Such an index now gets a marker of its own.
 - **How much `when-full=shorten` drops can differ in a replay,** if the first timer is only in the log. To go by its period alone was deterministic, but a notice then often dropped nothing.
 
