@@ -131,18 +131,8 @@ impl Status {
     /// during a move, so one that filled the disks would never end.
     pub fn lack_of_room_to_move(&self, job: &str) -> Option<String> {
         let by_node = reaches_by_node(self.tasks.iter().filter(|it| it.job == job), &self.shards);
-        self.nodes.iter().filter(|node| node.up).find_map(|node| {
-            let spare: u64 = by_node.get(&NodeId(node.id))?.iter().map(|it| it.spare_bytes).sum();
-            let [needed, room] = [spare * MOVE_FACTOR, node.room_bytes].map(ByteSize);
-            (needed > room).then(|| {
-                format!(
-                    "moving its state needs {needed} on node {}, which has room for {room}. Add disk \
-                     space, or run `tagline job upgrade {job}` with a shorter grace or horizon, and \
-                     set those back after the rescale",
-                    node.id
-                )
-            })
-        })
+        let mut nodes = self.nodes.iter().filter(|node| node.up);
+        nodes.find_map(|node| lack_of_room_to_move(job, node, by_node.get(&NodeId(node.id))?))
     }
 
     /// Adds each job's reach, and the warnings about disks that are full or that a job will fill.
@@ -179,6 +169,20 @@ impl Status {
     }
 }
 
+/// `tasks` are those of the job whose changelogs the node has.
+fn lack_of_room_to_move(job: &str, node: &NodeStatus, tasks: &[Reach]) -> Option<String> {
+    let spare_bytes: u64 = tasks.iter().map(|it| it.spare_bytes).sum();
+    let (id, [needed, room]) =
+        (node.id, [spare_bytes * MOVE_FACTOR, node.room_bytes].map(ByteSize));
+    (needed > room).then(|| {
+        format!(
+            "moving its state needs {needed} on node {id}, which has room for {room}. Add disk \
+             space, or run `tagline job upgrade {job}` with a shorter grace or horizon, and set \
+             those back after the rescale"
+        )
+    })
+}
+
 /// The reach of each of these tasks, under every node that has its changelog.
 fn reaches_by_node<'a>(
     tasks: impl Iterator<Item = &'a TaskStatus>,
@@ -201,6 +205,26 @@ mod tests {
 
     const MINUTE_MS: u64 = 60_000;
 
+    fn node(disk_bytes: u64, room_bytes: u64) -> NodeStatus {
+        NodeStatus {
+            id: 1,
+            role: Role::Log,
+            name: None,
+            pid: 0,
+            address: String::new(),
+            rack: String::new(),
+            dir: String::new(),
+            up: true,
+            draining: false,
+            newest_format: 22,
+            codes: Vec::new(),
+            disk_bytes,
+            room_bytes,
+            written_bytes: 0,
+            disk_full: room_bytes == 0,
+        }
+    }
+
     /// The hold that fits and the advice, for a job that has written a gigabyte a minute for so many minutes.
     fn forecast(minutes: u64, room_gb: u64) -> Option<(u64, String)> {
         let (promised_bytes, room_bytes) = (minutes << 30, room_gb << 30);
@@ -213,28 +237,21 @@ mod tests {
             can_set_when_full: true,
             ..Reach::default()
         };
-        let node = NodeStatus {
-            id: 1,
-            role: Role::Log,
-            name: None,
-            pid: 0,
-            address: String::new(),
-            rack: String::new(),
-            dir: String::new(),
-            up: true,
-            draining: false,
-            newest_format: 22,
-            codes: Vec::new(),
-            disk_bytes: promised_bytes,
-            room_bytes,
-            written_bytes: 0,
-            disk_full: room_bytes == 0,
-        };
+        let node = node(promised_bytes, room_bytes);
         let forecast = Forecast::new(&node, &[reach])?;
         Some((
             forecast.fitting_ms() / MINUTE_MS,
             forecast.advice("billing", &BTreeMap::new(), &reach),
         ))
+    }
+
+    #[test]
+    fn a_move_needs_room_for_three_times_what_is_held_beyond_the_promise() {
+        let tasks = [Reach { spare_bytes: 1 << 30, ..Reach::default() }; 2];
+        let [fits, lack] =
+            [6, 5].map(|gb| lack_of_room_to_move("billing", &node(0, gb << 30), &tasks));
+        assert_eq!(fits, None);
+        assert!(lack.is_some_and(|it| it.contains("needs 6.0 GiB on node 1")));
     }
 
     #[test]
