@@ -135,6 +135,11 @@ impl Status {
         nodes.find_map(|node| lack_of_room_to_move(job, node, by_node.get(&NodeId(node.id))?))
     }
 
+    /// Whether the disks could take such a move even if all that they hold were the job's archives.
+    pub fn has_room_for_any_move(&self) -> bool {
+        self.nodes.iter().all(|node| node.disk_bytes * MOVE_FACTOR <= node.room_bytes)
+    }
+
     /// Adds each job's reach, and the warnings about disks that are full or that a job will fill.
     pub(super) fn judge_room(&mut self) {
         let mut explained = Vec::new();

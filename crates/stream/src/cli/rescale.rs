@@ -59,10 +59,8 @@ impl RescaleArgs {
         let mut stages = String::new();
         if let Some(edit) = rescaling.edit {
             catalog.judge(&edit)?;
-            if rescaling.moves_state
-                && let Some(lack) = admin.status().await.lack_of_room_to_move(name)
-            {
-                bail!("nothing was changed in {name}, since {lack}");
+            if rescaling.moves_state {
+                check_room_to_move(admin, job, definitions).await?;
             }
             stages.extend(rescaling.stages.iter().map(|stage| format!("\n  {stage}")));
             stages.extend(
@@ -157,4 +155,27 @@ async fn cancel(admin: &Admin, job: &Job) -> anyhow::Result<String> {
     };
     admin.edit(Edit::CancelRescale(name.clone())).await?;
     Ok(format!("the rescale is off, and {name} keeps its {} tasks", rescale.from.plan.tasks.len()))
+}
+
+/// Fails if the disks may lack the room to move the job's archives. Only its running tasks know how large those are.
+async fn check_room_to_move(
+    admin: &Admin,
+    job: &Job,
+    definitions: &[Definition],
+) -> anyhow::Result<()> {
+    let (name, release) = (&job.plan.name, &job.plan.release);
+    let definition = Definition::find(definitions, &release.code.kind, Some(release.code.version));
+    if !definition.and_then(|it| it.build(&release.params).ok()).is_some_and(|it| it.has_archives())
+    {
+        return Ok(());
+    }
+    let status = admin.status().await;
+    if let Some(lack) = status.lack_of_room_to_move(name) {
+        bail!("nothing was changed in {name}, since {lack}");
+    }
+    ensure!(
+        job.running || status.has_room_for_any_move(),
+        "nothing was changed in {name}, since the disks may lack the room to move its state. Resume it first, so that it can be measured"
+    );
+    Ok(())
 }
