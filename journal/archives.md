@@ -49,6 +49,31 @@ Only the last was built. The figures of the others are calculated for 2,000,000 
 - The simulator made two segments in 18 seeds. A segment was due when the first block looked old, but a store that is renewed often mixes old entries with new ones in every block. Now the time is fixed in advance, and a `Once` archives at least half of its blocks.
 - By reading: the floor that an upgrade from version 2 inherits left out what was archived before the partition's first event.
 
+## Measured
+
+All figures are from release builds on an idle machine with 32 cores, which never waited for their host. The log was in memory, so a takeover leaves out the network.
+
+`hold_cost GRACE MINUTES 600` runs one partition at 600 impressions a second, with no memory for blocks. Each row is one run, with three takeovers.
+
+| Hold | Memory | Changelog | Archives | A takeover reads | and takes |
+| --- | --- | --- | --- | --- | --- |
+| 70 minutes, with `grace=1h` | 13.3 MB | 100 MB | 4 MB | 16.7 MB | 69 to 126 ms |
+| Ten times that, with `grace=auto` | 14.9 MB | 110 MB | 608 MB | 16.6 MB | 71 to 85 ms |
+| The same in the index, with `grace=690m` | 83.7 MB | 1,003 MB | 33 MB | 126.9 MB | 603 to 767 ms |
+
+`event_cost billing 100 1 SECONDS` gives CPU time. Runs of the same build differ by up to 10%, and no digest changed.
+
+| Run | Time for an event | Bytes of markers for an event |
+| --- | --- | --- |
+| 1,500 s, before archives | 775, 813 and 809 ns | 25.0 |
+| 1,500 s, with charges archived | 853, 844 and 844 ns | 24.1 |
+| The same with `horizon=70s`, so that nothing is remembered for long | 836, 800 and 783 ns | 23.2 |
+| 6,000 s with `grace=1h` | 839 ns | 24.5 |
+| 6,000 s with `grace=auto` | 868 ns | 26.9 |
+
+**So the archive did not make charges cheaper, as we had expected.** They are written again less, but cost about 5% over not remembering them, and the job is about 4% slower than before. The aim was 5% in all.
+Two likely causes are a second hook for every event, and that the few minutes of charges were moved to cold runs eight times in each period. Neither was profiled.
+
 ## Limits
 
 - A repartitioning pauses the job while the archives move, and their entries are then in the index until the blocks before them are archived. At a full day and week that is about 17 times the state that it moved before.

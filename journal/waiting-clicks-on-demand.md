@@ -27,3 +27,18 @@ Each click was three entries: its queue's span, the click, and its timer. All we
 - **A takeover reads the whole marker that has a sealed index,** and in a storm every marker is full. With two million clicks it read 215 MB, for 18 MB of fingerprints. Such an index now gets a marker of its own.
 - **How much `when-full=shorten` drops can differ in a replay,** if the first timer is only in the log. To go by its period alone was deterministic, but a notice then often dropped nothing.
 
+
+## Measured
+
+`hold_cost auto 80 3000 CLICKS` gives one partition the default state at 3,000 impressions a second, and then so many clicks without impressions. Each row is one run of a release build on an idle machine, with the log in memory and three takeovers.
+The first has `grace=1h`.
+
+| Waiting clicks in the task | Memory | Changelog | A takeover reads | and takes |
+| --- | --- | --- | --- | --- |
+| None | 52 MB | 480 MB | 62 MB | 387 to 633 ms |
+| 200,000 | 60 MB | 520 MB | 74 MB | 376 to 567 ms |
+| 2 million | 88 MB | 886 MB | 123 MB | 532 to 628 ms |
+| 20 million | 362 MB | 4,671 MB | 286 MB | 2,803 to 3,096 ms |
+
+A click takes about 16 bytes of memory and 0.13 µs of a takeover, where it took about 350 bytes and 3 µs. The aim was a fifth more memory and time with 20 million.
+That is met if they are spread over a hundred such tasks, and **missed by far in one.** The next step is to store timers in chunks, which would halve the index, and to move the rest behind Bloom filters.

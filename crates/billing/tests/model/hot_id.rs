@@ -68,7 +68,7 @@ fn long_queues_with_reused_ids_and_takeovers_are_billed_by_the_rules_and_leave_n
         let mut outputs = Outputs::default();
         outputs.check(job, model, &STREAMS.map(|stream| (stream, 1)));
         assert!(outputs.outcomes.len() == clicks && outputs.charges.len() > 3, "seed {seed}");
-        job.pass_age(Duration::from_hours(25));
+        job.pass_age(Duration::from_hours(7 * 24 + 1));
         job.run();
         assert!(job.state_bytes() < 500, "seed {seed} left {} bytes", job.state_bytes());
     }
