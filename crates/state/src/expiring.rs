@@ -298,10 +298,13 @@ impl<K: Data, V: Data> Expiring<K, V> {
 
     /// As [`Expiring::insert_capped`], for an entry that has come from an archive. It keeps its age, unless the one that
     /// it replaces is younger. So it is held no longer than it would have been, and can still be shed.
+    ///
+    /// `cap` is that of an entry which is logged now. It is taken back by the entry's age.
     pub fn insert_archived(&mut self, entry: &Archived<K, V>, cap: Time) {
         self.encode_key(&entry.key);
         let replaced = self.arena.borrow_mut().get(&self.key).map(|it| it.born);
         let (born, now) = (entry.born.max(replaced.unwrap_or(Time::MIN)), self.moment.get().logged);
+        let cap = cap.saturating_sub((now - born).max(0));
         self.write(&entry.key, &entry.value, entry.expiry, born);
         self.floor.iter().for_each(|it| it.borrow_mut().offer_old(born, now, entry.expiry, cap));
     }
