@@ -93,7 +93,7 @@ impl BlockStore {
 
     /// Does one small step of moving what is cold out of memory. Says whether there was one to do.
     pub fn cool(&mut self) -> bool {
-        if self.least_age() == 0 {
+        if self.least_age() == 0 || self.is_archived_soon() {
             return false;
         }
         if self.is_due(self.cold.scanned_at, SCANS) {

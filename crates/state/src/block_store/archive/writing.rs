@@ -83,6 +83,12 @@ impl BlockStore {
         age.map_or(self.least_age(), |it| it + self.sizes().archive_period_ms)
     }
 
+    /// Whether its entries leave the index so soon that to move them to the cache first would be wasted.
+    pub(in super::super) fn is_archived_soon(&self) -> bool {
+        let age = self.archive.as_ref().and_then(|it| self.archiving_age(it));
+        age.is_some_and(|it| it < self.sizes().archive_period_ms)
+    }
+
     /// Notes that a key was removed, so that its older entries are not archived.
     pub(crate) fn note_removal(&mut self) {
         if let Some(archive) = &mut self.archive {
