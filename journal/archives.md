@@ -45,7 +45,8 @@ Only the last was built. The figures of the others are calculated for 2,000,000 
 - The seeded model lost a `duplicate` in its first run. An event that an old task of a rescale had forwarded waited for a page, and the move of state went on meanwhile. Before archives, nothing could wait during a move.
 - `Table::prefetch` asked for nothing if the key was decoded. Once that key was removed, the next lookup went to the overflow, where another key's block might be only in the log. Any table on demand had this fault.
 - A tester let the archive grow until it was shed, and then changed the partitioner. The move filled the disk and never ended. Moved entries had also got new births, so that all counted as promised.
-  They now keep their births, and the command is refused unless there is room for three times the archives. To shed during a move would be better, but notices come with the input, which waits.
+  They now keep their births, and the command is refused unless there is room for three times the archives. A moved entry's cap is also taken back by its age: the model showed that one which was dated ahead lifted the floor too soon otherwise.
+  To shed during a move would be better, but notices come with the input, which waits.
 - The simulator made two segments in 18 seeds. A segment was due when the first block looked old, but a store that is renewed often mixes old entries with new ones in every block. Now the time is fixed in advance, and a `Once` archives at least half of its blocks.
 - By reading: the floor that an upgrade from version 2 inherits left out what was archived before the partition's first event.
 
@@ -71,8 +72,10 @@ All figures are from release builds on an idle machine with 32 cores, which neve
 | 6,000 s with `grace=1h` | 839 ns | 24.5 |
 | 6,000 s with `grace=auto` | 868 ns | 26.9 |
 
-**So the archive did not make charges cheaper, as we had expected.** They are written again less, but cost about 5% over not remembering them, and the job is about 4% slower than before. The aim was 5% in all.
-Two likely causes are a second hook for every event, and that the few minutes of charges were moved to cold runs eight times in each period. Neither was profiled.
+So at first the archive made charges dearer. The few minutes of charges in the index were still moved to cold runs, now eight times in each period. Without that, six runs of 1,500 s took 802 to 864 ns, with a median of 822.
+With `horizon=70s` they took 786 to 840 ns, with a median of 797, and before archives twelve took 800 to 915 ns, with a median of 828.
+
+**So remembering charges costs about 3%, and the job is no faster than before the archive.** We had expected a gain. `grace=auto` added 3.5% in its one run. The aim was 5% in all, which is probably missed, but the noise is as large. Instructions were not counted.
 
 ## Limits
 
