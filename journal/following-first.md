@@ -58,5 +58,7 @@ Against a model of a bottleneck with 3, 50 or 150 MB/s to spare, the throttle ta
 - A plan warns of older records whenever the best log's replica is copying, even if another survivor has them.
 - A survivor that was leaving the shard gets no entries after a recovery. It serves only ranges that end within its state, and says that it lacks the others, although it may have their beginnings.
   Before it said so, their loss could not be proven, which seed 16 of `cluster-recovery` showed.
-- Halted replicas, and clusters in format 21, still race. The window and the floor stay for them.
+- At first a voter with an empty or old disk followed first too. It then took part in elections before it had the old records, and a node must catch up before it votes. So it copies first, as before.
+  Making it a learner for that time would cure its race, and was not built. A voter that only lags keeps its vote, as it always did in Raft.
+- Such voters, halted replicas, and clusters in format 21, still race. The window and the floor stay for them.
 - A shard has one page on its way at a time, so its copy is limited to 8 MiB in each round trip.

@@ -83,6 +83,24 @@ fn a_newcomer_follows_at_once_and_gets_its_vote_only_with_the_old_records() {
 }
 
 #[test]
+fn a_voter_with_an_empty_disk_copies_the_old_records_before_it_takes_part() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    fill(&mut stage, writer, 1);
+    slow_sources(&mut stage, 300);
+    stage.restart(THIRD, |disk| disk.wipe());
+    for _ in 0..30 {
+        stage.save(writer, ORDERS);
+        stage.run_for(ms(100));
+    }
+    assert_eq!(stage.coverage().count(BEGUN), 0);
+    assert_ne!(stage.role(THIRD), Role::Follower, "the copy was not slow");
+    slow_sources(&mut stage, 0);
+    stage.wait_for("its copy", |it| it.role(THIRD) == Role::Follower);
+    stage.finish();
+}
+
+#[test]
 fn a_newcomer_loses_power_at_any_moment_of_its_copy() {
     for moment_ms in (0..12).chain((1..12).map(|it| 350 * it)) {
         let (mut stage, writer) = rebuilding(150);

@@ -1,6 +1,7 @@
 //! When a replica accepts a snapshot without its slices, and leaves those to its [backfill].
 //!
-//! A new replica does so at once, unless there is little to copy. A voter first tries to copy what it has missed.
+//! A new replica does so at once, unless there is little to copy. A voter first tries to copy what it has missed,
+//! and one that has lost its disk's contents always does, since it must have caught up before it votes again.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +23,10 @@ impl Replica {
         let copier = &self.copier;
         let Some(offer) = &copier.offer else { return };
         let is_voter = offer.state.members.voters.contains(&cx.me);
-        let is_long = !offer.is_small && (!is_voter || self.applied.index == 0)
+        if is_voter && (self.applied.index == 0 || self.has_lost()) {
+            return;
+        }
+        let is_long = !offer.is_small && !is_voter
             || cx.ticks >= offer.since_tick + COPY_FIRST_TICKS
             || offer.since_tick < copier.follows_first_until_tick;
         // An entry after all that this replica may once have acknowledged was committed by a majority
