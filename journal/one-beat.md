@@ -53,3 +53,5 @@ A strict leader that had nothing to propose at a beat makes what comes later wai
 ## Not measured
 
 Nothing ran on separate machines, whose clocks agree less well and whose links are slower. librdkafka, Java, and any client that is limited by a few open requests were not timed. Such a client now gets at most one window for each beat.
+
+[The patch of these trials](beat-and-readback.patch) has the switches, the read-back of the write-ahead log, and the runs that were planned for the tail.
