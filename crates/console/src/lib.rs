@@ -90,6 +90,7 @@ pub fn routes(host: Host) -> Router {
         .route("/healthz", get(health::liveness))
         .route("/readyz", get(health::readiness))
         .route("/metrics", get(metrics::page))
+        .route("/metrics/timing", get(metrics::timing))
         .route("/api/overview", get(overview::overview))
         .route("/api/groups", get(consumption::groups))
         .route("/api/streams", get(browse::streams))

@@ -31,6 +31,10 @@ pub async fn page(visitor: Principal, State(console): State<Shared>) -> Result<M
     Ok(page)
 }
 
+pub async fn timing(_: Principal) -> Metrics {
+    Metrics::of_timing()
+}
+
 fn node(page: &mut Metrics, status: &NodeStatus) {
     let one = |value: u64| [(Labels::new(), value as f64)];
     page.gauge("disk_bytes", "What the node's files take", one(status.disk_bytes));

@@ -18,6 +18,7 @@ mod node_memory;
 mod offset_gaps;
 pub mod packed_slices;
 pub mod pauses;
+pub mod phases;
 mod position;
 pub mod protocol;
 pub mod read_index;

@@ -7,6 +7,7 @@ mod http_server;
 mod logs;
 mod metrics;
 mod stderr;
+mod timing;
 
 pub use http_server::{Challenge, Health, HttpServer};
 pub use logs::LogArgs;

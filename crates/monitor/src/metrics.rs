@@ -109,7 +109,7 @@ impl Metrics {
         self.families.push(Family { name, help, kind: MetricType::Histogram, series });
     }
 
-    fn into_text(self) -> String {
+    pub(crate) fn into_text(self) -> String {
         let (mut registry, mut page) = (Registry::with_prefix("tagline"), String::new());
         registry.register_collector(Box::new(self));
         text::encode(&mut page, &registry).expect("strings grow");

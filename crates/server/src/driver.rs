@@ -11,6 +11,7 @@ use tagline_log::net::connection::{FrameSender, FramedConnection};
 use tagline_log::net::connection_limit::Connections;
 use tagline_log::net::frame::HUGE_BYTES;
 use tagline_log::net::local::{Link, LocalClient, Message};
+use tagline_log::phases::{self, Phase};
 use tagline_log::protocol::{Reply, Request, RequestId, Response};
 use tagline_log::{
     AccessRights, Credentials, Identity, NodeId, OtherProtocol, ProcessId, Route, ShardId, TICK,
@@ -175,20 +176,25 @@ impl Driver {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut arrivals = Vec::new();
+        phases::start_counting();
+        let mut turn_end = Instant::now();
         loop {
-            let (mut is_tick, mut done) = (false, None);
+            let (mut is_tick, mut done, mut pause) = (false, None, Phase::AwaitMessage);
             tokio::select! {
                 biased;
                 _ = ticks.tick() => is_tick = true,
-                () = self.alarm.rung() => {}
-                () = self.io.ring_completed() => {}
-                Some(job) = self.done.recv() => done = Some(job),
+                () = self.alarm.rung() => pause = Phase::AwaitBeat,
+                () = self.io.ring_completed() => pause = Phase::AwaitDisk,
+                Some(job) = self.done.recv() => (done, pause) = (Some(job), Phase::AwaitDisk),
                 _ = self.arrivals.recv_many(&mut arrivals, ARRIVALS) => {}
                 Ok(()) = self.wiring.offers.changed() => {
                     self.node.set_topology(self.wiring.offers.borrow_and_update().clone());
                 }
             }
-            self.node.set_time(now(self.wiring.started));
+            let time = now(self.wiring.started);
+            let turn_start = self.wiring.started + time.monotonic;
+            pause.observe(turn_start - turn_end);
+            self.node.set_time(time);
             for job in done.into_iter().chain(std::iter::from_fn(|| {
                 self.done.try_recv().ok().or_else(|| self.io.poll_ring())
             })) {
@@ -206,6 +212,8 @@ impl Driver {
             if let Err(failure) = self.flush().await {
                 return failure;
             }
+            turn_end = Instant::now();
+            Phase::LogTurn.observe(turn_end - turn_start);
         }
     }
 

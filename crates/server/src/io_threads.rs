@@ -5,6 +5,7 @@ use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 use tagline_log::net::time_slice::ask_for_short_time_slice;
+use tagline_log::phases::{self, Phase};
 use tagline_store::{IoClass, IoJob, IoResult};
 
 use crate::ring::Ring;
@@ -44,7 +45,7 @@ impl IoThreads {
                     if matches!(class, IoClass::Log | IoClass::Values) {
                         ask_for_short_time_slice();
                     }
-                    while next().is_some_and(|job| done.send(job.run()).is_ok()) {}
+                    while next().is_some_and(|job| done.send(run_timed(job)).is_ok()) {}
                 };
                 pools.threads.push(std::thread::Builder::new().name(name.into()).spawn(work)?);
             }
@@ -54,8 +55,9 @@ impl IoThreads {
 
     pub fn run(&mut self, job: IoJob) {
         let Some(ring) = &mut self.ring else { return self.run_on_thread(job) };
+        let phase = phase_of(job.class());
         match job.into_direct() {
-            Ok(write) => ring.push(write),
+            Ok(write) => ring.push(write, phase),
             Err(job) => self.run_on_thread(*job),
         }
     }
@@ -96,6 +98,23 @@ impl IoThreads {
     pub fn is_broken(&self) -> bool {
         self.threads.iter().any(JoinHandle::is_finished)
     }
+}
+
+/// The phase as which jobs of a class are timed.
+fn phase_of(class: IoClass) -> Phase {
+    match class {
+        IoClass::Log => Phase::WalWrite,
+        IoClass::Values => Phase::ValueWrite,
+        IoClass::Read => Phase::StoreRead,
+        IoClass::Background => Phase::StoreUpkeep,
+    }
+}
+
+fn run_timed(job: IoJob) -> IoResult {
+    let (phase, start) = (phase_of(job.class()), phases::now());
+    let result = job.run();
+    phase.observe_since(start);
+    result
 }
 
 impl Drop for IoThreads {

@@ -5,10 +5,12 @@
 
 use std::io;
 use std::os::fd::AsRawFd;
+use std::time::Instant;
 
 use io_uring::{IoUring, opcode, types};
 use rustc_hash::FxHashMap;
 use rustix::io::ReadWriteFlags;
+use tagline_log::phases::Phase;
 use tagline_store::{DirectWrite, IoJob, IoResult};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -18,7 +20,7 @@ const ENTRIES: u32 = 16;
 
 pub(crate) struct Ring {
     ring: AsyncFd<IoUring>,
-    running: FxHashMap<u64, DirectWrite>,
+    running: FxHashMap<u64, (DirectWrite, Phase, Instant)>,
     last_id: u64,
 }
 
@@ -36,7 +38,7 @@ impl Ring {
     }
 
     /// Queues a write, which will complete only once it is durable.
-    pub fn push(&mut self, write: DirectWrite) {
+    pub fn push(&mut self, write: DirectWrite, phase: Phase) {
         self.last_id += 1;
         let (file, data) = (types::Fd(write.file().as_raw_fd()), write.bytes());
         let entry = opcode::Write::new(file, data.as_ptr(), data.len() as u32)
@@ -44,7 +46,7 @@ impl Ring {
             .rw_flags(ReadWriteFlags::DSYNC.bits() as i32)
             .build()
             .user_data(self.last_id);
-        self.running.insert(self.last_id, write);
+        self.running.insert(self.last_id, (write, phase, Instant::now()));
         // SAFETY: `running` keeps the file and the buffer, which is on the heap, until the write completes.
         unsafe { self.ring.get_mut().submission().push(&entry) }.expect("each log has one write");
     }
@@ -61,7 +63,9 @@ impl Ring {
         let done = self.ring.get_mut().completion().next()?;
         let written = usize::try_from(done.result())
             .map_err(|_| io::Error::from_raw_os_error(-done.result()));
-        Some(self.running.remove(&done.user_data())?.finish(written))
+        let (write, phase, start) = self.running.remove(&done.user_data())?;
+        phase.observe(start.elapsed());
+        Some(write.finish(written))
     }
 
     /// Waits until a write has completed. Cancel-safe.

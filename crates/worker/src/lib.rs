@@ -40,6 +40,7 @@ use std::time::{Duration, Instant};
 
 use tagline_batch::Unpacker;
 use tagline_dataflow::Definition;
+use tagline_log::phases::{self, Phase};
 use tagline_log::{ColdStart, Event, Fence, Session, ShardId};
 use tagline_metadata::{AssignedTask, AssignedTasks, JobId, TaskId, TaskReport};
 use tagline_state::{Memory, ProgressCounter};
@@ -323,7 +324,12 @@ impl Worker {
         self.pulse.note(Some(task));
         let began = self.cpu.is_some().then(Instant::now);
         runner.turn(now, link, &mut self.unpacker);
-        runner.cpu.busy += began.map_or(Duration::ZERO, |began| began.elapsed());
+        if let Some(began) = began {
+            let took = began.elapsed();
+            runner.cpu.busy += took;
+            Phase::TaskTurn.observe(took);
+            runner.queued_at.take().into_iter().for_each(|at| Phase::RunQueue.observe(began - at));
+        }
         self.pulse.note(None);
         if !(was_steady && runner.is_steady()) {
             self.review(task);
@@ -371,7 +377,7 @@ impl Worker {
 
     fn wake(&mut self, task: TaskId) {
         if let Some(runner) = self.runners.get_mut(&task).filter(|it| !it.is_queued) {
-            runner.is_queued = true;
+            (runner.is_queued, runner.queued_at) = (true, phases::now());
             self.ready.push(task, runner.need());
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tagline_batch::Unpacker;
 use tagline_dataflow::graph::InputGroup;
 use tagline_dataflow::task::{Task, TaskError, TruncationCheck, Urgency};
+use tagline_log::phases::Phase;
 use tagline_log::{
     Answer, AppendError, CallId, Failure, Order, ReadError, ReadKey, ReadSpec, Record, Slice,
     Start, WriterKey,
@@ -268,6 +269,13 @@ impl RunningTask {
             reading.due = Duration::ZERO;
             let Some(slices) = reading.take_checked(now, link, task)? else { continue };
             self.urgency.note_taken(&slices);
+            let is_shuffle = reading.feed == InputGroup::Ahead;
+            let awaited = slices.iter().filter(|it| match it.tag.is_shared() {
+                true => is_shuffle,
+                false => self.urgency.is_urgent(it.tag),
+            });
+            let phase = if is_shuffle { Phase::ShuffleTaken } else { Phase::InputTaken };
+            phase.observe_ages(awaited.map(|it| it.mark.stamp));
             let firsts = task.first_slices(&slices);
             if firsts.is_empty() {
                 task.offer(reading.feed, slices);

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use tagline_log::Position;
+use tagline_log::phases::Phase;
 use tagline_metadata::lag::Progress;
 
 use super::forwarding::Forwarding;
@@ -77,7 +78,8 @@ impl Task {
     pub fn saved(&mut self, position: Position) {
         self.markers.saved(position, &mut self.changelog);
         self.pages.note_saved(position);
-        self.meter.note_saved(position.stamp, |place| self.markers.is_saved_to(place));
+        let phase = if self.lanes[0].stage == 0 { Phase::FirstStage } else { Phase::LaterStage };
+        self.meter.note_saved(position.stamp, phase, |place| self.markers.is_saved_to(place));
     }
 
     /// When it next needs a turn or has a marker, unless slices come or a marker is saved first.

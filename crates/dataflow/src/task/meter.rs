@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tagline_log::Stamp;
+use tagline_log::phases::Phase;
 use tagline_metadata::{InputReport, Latencies, TaskReport};
 
 use super::Task;
@@ -42,11 +43,12 @@ impl Meter {
         self.unsaved.extend(self.cause.take().map(|cause| (end, cause)));
     }
 
-    pub fn note_saved(&mut self, stamp: Stamp, is_saved_to: impl Fn(u64) -> bool) {
+    pub fn note_saved(&mut self, stamp: Stamp, phase: Phase, is_saved_to: impl Fn(u64) -> bool) {
         self.markers += 1;
         if let Some((_, cause)) = self.unsaved.pop_front_if(|&mut (end, _)| is_saved_to(end)) {
             let latency = Duration::from_nanos(stamp.0.saturating_sub(cause.0));
             self.latencies.record(latency);
+            phase.observe(latency);
             self.longest = self.longest.max(Some(latency));
         }
     }

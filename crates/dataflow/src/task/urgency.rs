@@ -89,7 +89,7 @@ impl Urgency {
     /// Notes slices that the task is about to be offered.
     pub fn note_taken(&mut self, slices: &[Slice]) {
         for Slice { tag, mark, .. } in slices {
-            if *tag == self.forwarded || self.priority(*tag) == Some(Priority::Urgent) {
+            if *tag == self.forwarded || self.is_urgent(*tag) {
                 self.taken += u64::from(mark.count);
             }
         }
@@ -113,6 +113,11 @@ impl Urgency {
             self.unanswered.extend((count > surplus).then(|| (until, count - surplus)));
             surplus = surplus.saturating_sub(count);
         }
+    }
+
+    /// Whether a tag is a partition of an urgent stream.
+    pub fn is_urgent(&self, tag: Tag) -> bool {
+        self.priority(tag) == Some(Priority::Urgent)
     }
 
     fn priority(&self, tag: Tag) -> Option<Priority> {

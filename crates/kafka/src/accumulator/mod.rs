@@ -30,7 +30,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tagline_log::net::local::LocalNode;
-use tagline_log::{Failure, Refusal, ShardId};
+use tagline_log::phases::Phase;
+use tagline_log::{Failure, Refusal, ShardId, Stamp};
 use tagline_metadata::Priority;
 use tagline_metadata::protocol::JobLatency;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -121,6 +122,12 @@ impl Accumulator {
         submission: Submission,
         request_bytes: usize,
     ) -> impl Future<Output = Result<Vec<AppendResult>, Failure>> + use<> {
+        if submission.priority == Priority::Urgent && submission.batches[0].is_input {
+            // A timestamp is rounded down to its millisecond.
+            let made_ns = |it: &ProducedBatch| it.max_timestamp_ms.saturating_mul(1_000_000);
+            let stamps = submission.batches.iter().map(|it| Stamp(made_ns(it)).plus(500_000));
+            Phase::Producer.observe_ages(stamps);
+        }
         let fates = self.make_room(&submission, request_bytes).map(|room| {
             let ((sender, fates), is_blocking) = (oneshot::channel(), submission.is_blocking);
             let key = (shard, submission.batches[0].tag.space());

@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tagline_log::phases::Phase;
 use tagline_log::{Failure, PublishItem, Published, Refusal};
 use tagline_metadata::Priority;
 
@@ -269,6 +270,13 @@ impl<R> Queue<R> {
         }
         self.lingers_until =
             now + if now < self.load.busy_until { self.linger() } else { Duration::ZERO };
+        if self.is_input && self.priority != Priority::Bulk {
+            let phase =
+                if self.is_urgent_input() { Phase::UrgentQueue } else { Phase::NormalQueue };
+            // A request's batches came together, so one stands for all.
+            let firsts = batches.iter().filter(|it| it.origin.1 == 0);
+            firsts.for_each(|it| phase.observe(now.saturating_sub(it.came)));
+        }
         // A batch is large, and this sort moves each only once.
         batches.sort_by_cached_key(|waiting| waiting.batch.tag);
         let (items, item_lens) = self.make_items(now, &batches);

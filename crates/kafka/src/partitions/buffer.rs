@@ -5,7 +5,8 @@
 use std::collections::VecDeque;
 
 use bytes::BytesMut;
-use tagline_log::Slice;
+use tagline_log::phases::Phase;
+use tagline_log::{Slice, Stamp};
 
 use super::{Allowance, label};
 
@@ -15,6 +16,8 @@ struct Edge {
     offset: u64,
     /// How many bytes were pushed before it.
     byte: usize,
+    /// The stamp of the batch that ends here.
+    stamp: Stamp,
 }
 
 #[derive(Debug)]
@@ -31,7 +34,7 @@ pub struct Buffer {
 
 impl Buffer {
     pub fn starting_at(offset: u64) -> Self {
-        let start = Edge { offset, byte: 0 };
+        let start = Edge { offset, byte: 0, stamp: Stamp::ZERO };
         Self { bytes: Vec::new(), base: 0, start, end: start, ends: VecDeque::new() }
     }
 
@@ -61,7 +64,8 @@ impl Buffer {
         let at = self.bytes.len();
         self.bytes.extend_from_slice(&slice.data);
         label(&mut self.bytes[at..], &slice.mark);
-        let end = Edge { offset: slice.mark.end_offset(), byte: self.base + self.bytes.len() };
+        let (offset, stamp) = (slice.mark.end_offset(), slice.mark.stamp);
+        let end = Edge { offset, byte: self.base + self.bytes.len(), stamp };
         self.end = end;
         self.ends.push_back(end);
         self.drop_while(|start| end.byte - start.byte > capacity);
@@ -96,6 +100,8 @@ impl Buffer {
             }
             to = end.byte;
         }
+        let taken = self.ends.range(index..).take_while(|end| end.byte <= to);
+        Phase::Fetched.observe_ages(taken.map(|end| end.stamp));
         BytesMut::from(&self.bytes[from - self.base..to - self.base])
     }
 

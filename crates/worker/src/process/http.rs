@@ -63,7 +63,8 @@ impl TaskMetrics {
         let guard = from_fn_with_state(Arc::new((cluster.clone(), membership.clone())), admit);
         let log = Arc::new(Reachability::new(cluster));
         let routes = Router::new()
-            .route("/metrics", get(metrics).layer(guard))
+            .route("/metrics", get(metrics).layer(guard.clone()))
+            .route("/metrics/timing", get(async || Metrics::of_timing()).layer(guard))
             .route("/healthz", get(async || Health::default()))
             .route("/readyz", get(move |board| readiness(board, log)));
         let site = HttpServer::start(routes.with_state(self))?;

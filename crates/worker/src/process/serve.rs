@@ -85,6 +85,7 @@ impl WorkerArgs {
         membership: Option<Membership>,
         definitions: &[Definition],
     ) -> anyhow::Result<()> {
+        tagline_log::phases::start_counting();
         let connector_codes = self.connectors.iter().map(|it| it.code.clone());
         // All threads use clones of one contact, so they cannot end up in different clusters.
         let cluster = cluster.into();

@@ -116,6 +116,8 @@ pub(super) struct Runner {
     /// When it is next due for a turn, if the worker has set an alarm for that.
     pub alarm: Option<Duration>,
     pub is_queued: bool,
+    /// Since when, if the process [measures](tagline_log::phases) that.
+    pub queued_at: Option<std::time::Instant>,
     pub cpu: TaskCpu,
 }
 
@@ -156,6 +158,7 @@ impl Runner {
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
             is_queued: false,
+            queued_at: None,
             cpu: TaskCpu::default(),
         }
     }

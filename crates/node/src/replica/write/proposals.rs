@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tagline_log::backup::BackupStep;
+use tagline_log::phases::Phase;
 use tagline_log::shard::{Proposal, ShardState};
 use tagline_log::transaction::{MAX_NAME_BYTES, SlotStep};
 use tagline_log::{
@@ -41,9 +42,8 @@ pub(super) struct Proposer {
     /// The last format that the shard has switched to, or is about to. Once the cluster's is later, the
     /// next proposal follows another switch.
     proposed_format: u32,
-    /// Each with its [`weight`].
-    queue: VecDeque<(ClientRequest, Operation, usize, LeftOut)>,
-    pause: CutPause<(ClientRequest, Operation, usize, LeftOut)>,
+    queue: VecDeque<Queued>,
+    pause: CutPause<Queued>,
     queued_bytes: usize,
     in_flight: VecDeque<InFlight>,
     pacer: RoundPacer,
@@ -57,6 +57,15 @@ pub(super) struct Proposer {
     /// The group's room when the last operation came.
     group_space: DiskSpace,
     clock_reader: ClockReader,
+}
+
+struct Queued {
+    asker: ClientRequest,
+    operation: Operation,
+    /// See [`weight`].
+    weight: usize,
+    left_out: LeftOut,
+    since: Duration,
 }
 
 struct InFlight {
@@ -123,7 +132,7 @@ impl Proposer {
 
     /// The space that the next operation publishes to, if it is large and has only that one.
     fn next_value_log_key(&self, tuning: &Tuning) -> Option<u32> {
-        let (_, Operation::Command(Command::Publish(items)), ..) = self.queue.front()? else {
+        let Operation::Command(Command::Publish(items)) = &self.queue.front()?.operation else {
             return None;
         };
         let (space, bytes) = (items.first()?.tag.space(), items.iter().map(|item| item.data.len()));
@@ -179,10 +188,11 @@ impl Proposer {
         if !self.is_quiet() {
             self.pacer.note_overlap(cx.time(), cx.tuning.beat);
         }
-        if self.pause.must_hold(&operation, cx.time()) {
-            self.pause.hold((asker, operation, weight, left_out));
+        let queued = Queued { asker, operation, weight, left_out, since: cx.time() };
+        if self.pause.must_hold(&queued.operation, cx.time()) {
+            self.pause.hold(queued);
         } else {
-            self.queue.push_back((asker, operation, weight, left_out));
+            self.queue.push_back(queued);
             self.queue.extend(self.pause.release(cx.time()));
         }
         Ok(())
@@ -194,7 +204,7 @@ impl Proposer {
 
     /// What was admitted while there was room can be more than a small reserve holds.
     pub fn refuse_queued_for_space(&mut self, cx: &mut Context) {
-        self.queue.retain(|(asker, operation, weight, _)| {
+        self.queue.retain(|Queued { asker, operation, weight, .. }| {
             let stays = fits(operation, self.shard, DiskSpace::Critical);
             if !stays {
                 self.queued_bytes -= weight;
@@ -225,8 +235,10 @@ impl Proposer {
         while bytes < cx.tuning.proposal_bytes
             && described < MAX_DESCRIBED_TAGS
             && self.next_value_log_key(&cx.tuning) == key
-            && let Some((asker, operation, weight, left_out)) = self.queue.pop_front()
+            && let Some(Queued { asker, operation, weight, left_out, since }) =
+                self.queue.pop_front()
         {
+            Phase::Proposal.observe(cx.time() - since);
             bytes += weight;
             if let Operation::Query(Query::Describe(tags)) = &operation {
                 described += tags.len();
@@ -290,6 +302,7 @@ impl Proposer {
         let done = self.in_flight.pop_front().expect("this term's proposals are ours");
         assert_eq!(done.index, index, "proposals commit in order");
         let latency = cx.time() - done.proposed_at;
+        Phase::Commit.observe(latency);
         cx.copy_pacer.note_commit(latency);
         let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
         cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);
@@ -339,7 +352,7 @@ impl Proposer {
                 .into_iter()
                 .for_each(|(asker, _)| cx.answer(asker, not_leader.clone()));
         }
-        self.queue.into_iter().for_each(|(asker, ..)| cx.answer(asker, not_leader.clone()));
+        self.queue.into_iter().for_each(|it| cx.answer(it.asker, not_leader.clone()));
     }
 }
 

@@ -2,6 +2,7 @@
 //! wait for the disk, and committed entries are applied.
 
 use raft::eraftpb::{Entry, MessageType};
+use tagline_log::phases::Phase;
 use tagline_log::shard::{Effect, Proposal, ShardState};
 use tagline_log::{Command, Halt, LogEnd, NodeId};
 use tagline_store::DurableRaftState;
@@ -169,6 +170,9 @@ impl Replica {
 
     pub(crate) fn release_synced(&mut self, cx: &mut Context) {
         while let Some(done) = self.writes.unsynced.pop_synced(cx.store.synced()) {
+            if done.bytes > 0 {
+                Phase::Sync.observe(cx.time() - done.written_at);
+            }
             if done.bytes > 0 && self.raft.raft.promotable() && self.is_caught_up() {
                 cx.copy_pacer.note_sync(cx.time() - done.written_at);
             }
