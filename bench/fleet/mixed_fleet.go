@@ -35,6 +35,7 @@ type library interface {
 type crew struct {
 	tally
 	role
+	name    string
 	options *options
 	recipe  *recipe
 	late    *overdue
@@ -66,7 +67,7 @@ func newMixedFleet(o *options, r *recipe, late *overdue, steps *steps, start fun
 		var crews []*crew
 		for _, kind := range roles(o) {
 			for members := range slices.Chunk(slices.Clone(all), producersOfACrew) {
-				crews = append(crews, &crew{role: kind, options: o, recipe: r, late: late, steps: steps, members: members})
+				crews = append(crews, &crew{role: kind, name: name, options: o, recipe: r, late: late, steps: steps, members: members})
 			}
 		}
 		start(name, crews)
@@ -169,7 +170,13 @@ func (c *crew) acknowledge(s stream, n int64) {
 		_, value := r.appendEvent(nil, s, n, ts)
 		c.late.note(o, r, s, value, wait)
 	}
-	if s == clicks && o.timeline && count%timedClicks == 0 {
-		c.steps.noteAcknowledged(r.due(s, n), wait)
+	if o.timeline && count%timedClicks == 0 {
+		due := r.due(s, n)
+		if s == clicks {
+			c.steps.noteAcknowledged(due, wait)
+		}
+		if due >= time.Duration(o.warmup)*time.Second {
+			c.steps.noteByLibrary(c.name+" "+topics[s], wait)
+		}
 	}
 }

@@ -24,6 +24,8 @@ type sending struct {
 	Unacknowledged    int64   `json:"unacknowledged"`
 	Held              bool    `json:"held"`
 	SlowestImpression float64 `json:"slowest_impression_ms"`
+	// With --timeline, by library and stream.
+	Acknowledgements map[string]waits `json:"acknowledgements,omitempty"`
 }
 
 type waits struct {
@@ -101,6 +103,7 @@ func (t *trial) reportSending(samples []progress) sending {
 	s := sending{Rate: o.rate, PerSecond: t.wholeFleet(events) / int64(o.seconds-o.warmup),
 		SentBytesPerEvent: math.Round(10*float64(to.wireBytes-from.wireBytes)/float64(max(events, 1))) / 10,
 		SlowestImpression: milliseconds(samples[len(samples)-1].slowestImpression),
+		Acknowledgements:  t.steps.byLibrary(),
 		Unacknowledged:    -samples[len(samples)-1].events()}
 	for index := o.share; index < o.producers; index += o.shares {
 		for _, count := range t.recipe.count {

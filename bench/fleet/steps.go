@@ -13,6 +13,8 @@ const timedClicks = 8
 type steps struct {
 	sync.Mutex
 	seconds map[int]*stepWaits
+	// The acknowledgements of each library's impressions and clicks, after the warm-up.
+	libraries map[string]*histogram
 }
 
 // Both are counted from when a click was due.
@@ -45,4 +47,26 @@ func (s *steps) summarize(second int) (sent, acknowledged waits) {
 	s.Lock()
 	defer s.Unlock()
 	return summarize(&s.in(second).sent), summarize(&s.in(second).acknowledged)
+}
+
+func (s *steps) noteByLibrary(name string, wait time.Duration) {
+	s.Lock()
+	defer s.Unlock()
+	if s.libraries == nil {
+		s.libraries = map[string]*histogram{}
+	}
+	if s.libraries[name] == nil {
+		s.libraries[name] = &histogram{}
+	}
+	s.libraries[name].add(wait)
+}
+
+func (s *steps) byLibrary() map[string]waits {
+	s.Lock()
+	defer s.Unlock()
+	all := map[string]waits{}
+	for name, h := range s.libraries {
+		all[name] = summarize(h)
+	}
+	return all
 }
