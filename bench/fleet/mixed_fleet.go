@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// One goroutine drives at most this many producers.
-	producersOfACrew = 32
+	// One goroutine drives at most this many producers, and so does one thread of a relay, which also compresses their events.
+	producersOfACrew = 12
 	// A redeploy opens a producer's next client this long before it gets events.
 	startupTime = 2 * time.Second
 	// Each step wakes a relay, which on a busy machine can take longer than a short step covers. The crew would never catch up.
