@@ -31,11 +31,34 @@ A new instance that has a backlog now commits its first progress at once.
 **Tests.** `sql/tests/sql/chains.rs` has backlogs, layouts, crashes and rescales of a `DISTINCT`, and `billing/tests/charge_readers.rs` has windows over `charges`.
 The simulator runs the writer's side, since its job has a `scan`, but has no reader of that output.
 
+## The third job of a chain
+
+A job without event time that read the backlog of an earlier job passed its disorder on. In a test with 504 rows, the third job rejected 160 as late.
+
+| option | verdict |
+| --- | --- |
+| Pass the first job's witnesses through the second's operators | A filter drops them, and an operator with state would count them twice. |
+| Hold the age while any of the first job's witnesses waits | The second job may not be able to decode them, and a writer that goes by age sends its witness up to half a second after its row. |
+| **Each announcement has a bound, and the reader holds its age from where it heard of that** | Chosen. A task announces in the same marker as the first row beyond its last bound, so no row comes unannounced. |
+
+A job without a shuffle announced nothing at all, so a filter lost what its input knew. It now announces its age, but only once it has heard an announcement: a filter of clients' records keeps its partitions' order and its readers' latency.
+All its tasks read the announcements, even those without a partition of that input, since a reader waits for every task.
+
+A deduplication by `PROCTIME()` has timers, so it announced its watermark, which is the log's time and says nothing of its input's order. The first attempt had it announce its age instead, and the third job still rejected 73 rows:
+the age passes rows that wait for their timers. An age now counts only once the watermark has passed the moment at which it was heard.
+
+A hold ends if the writer is removed, or if a batch without the mark shows that whoever writes the stream now announces nothing.
+
+## A row from the future in a backlog
+
+A witness that is dated in the future counted as of when it was written, so in a backlog of 42 s the reader rejected 380 punctual rows. Ages now travel with the log's time at that age, and a witness counts as no later than that.
+A relaying job gives the lesser of its own and its writer's. The time is not saved, since the next tick brings it again. Dropping such witnesses instead would have stopped all windows over producers whose clocks are a little ahead.
+
 ## What it leaves
 
 These are by reading.
 
 - The reader's lateness must cover the lag between the writer's producers. The writer knows no event time, so nothing could tell a slow producer from a quiet one.
-- For the same reason, a writer that itself reads the backlog of an earlier job passes that backlog's disorder on, whether or not it shuffles. A cure would have it relay that job's announcements, and hold its age back by them. That was not built.
 - A witness waits in memory for up to half a second. If a crash loses that of the very last row, a window closes only with the next row, or by an idle timeout.
-- A row that is dated in the future counts as of the time at which its writer wrote it. If that is in the middle of a backlog, the rest of the backlog can be late.
+- A witness is the row with the latest timestamp of its half second. After a backlog that need not be the latest by the reader's column, so the last windows wait for one more row.
+- Windows of `PROCTIME()` announce the log's time, and relay nothing. Their rows are in the order of that time whatever their input's was.

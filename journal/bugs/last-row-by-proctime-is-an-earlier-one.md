@@ -27,4 +27,13 @@
 No job can cure the first: a row from an hour ahead in one partition and a later one in another look just like a punctual row and one that is read an hour late.
 A full cure needs the log to say at which stamps a shard's clock was set back and by how much, and state that is sorted again then.
 
+Two ways without the log's help were worked through later, and neither was built.
+
+| option | why it fails |
+| --- | --- |
+| Each task adds up the setbacks that it sees between ticks, and adds those to its rows' times | Ticks are a second apart, so each shard's sum is up to a second wrong, for good. Rows of different shards would then be misordered in ordinary operation. |
+| Each task counts the setbacks, and rows are ordered by that count and then by time | A task that starts, or takes a partition, after a setback counts fewer than the others, and its rows would lose for ever. |
+
+The second works if the ticker counts, in each tick, once all shards have accepted the clocks. That needs the count in every row that is ranked or upserted, which changes stored state.
+
 **Tests.** The four tests of a partition's order in `sql/tests/sql/ties.rs` failed before. The last test there is expected to fail.

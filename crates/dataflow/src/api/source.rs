@@ -265,6 +265,7 @@ impl<T: 'static> Source<T> {
             follows_log_clock,
             is_timed_by_log: is_timed_by_log || follows_log_clock || idle_timeout == Some(0),
             clock,
+            lateness,
             uncapped,
             has_probation: !(is_steady || is_timed_by_log),
             is_provisional,

@@ -98,6 +98,8 @@ pub struct SourceNode {
     pub asked_feed: InputGroup,
     /// Its partition's watermark.
     pub clock: Watermark,
+    /// How far that stays behind its events' times.
+    pub lateness: Time,
     /// What `clock` would show, if a leap of the clocks did not hold it back.
     pub uncapped: Watermark,
     /// Whether its records wait after a leap of the clocks, until that is believed or taken back.

@@ -357,6 +357,9 @@ impl Task {
         self.inherit_from_merged_feeds();
         self.resume_aging();
         self.readers.iter_mut().for_each(|it| it.resume(&self.lanes));
+        if self.writers.has_heard() {
+            self.readers.iter_mut().for_each(AnnouncementSender::start_relaying);
+        }
         self.resume_idleness();
         self.step.read_to = self.step.read_to.max(position_of(self.last_replayed.stamp));
         self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));

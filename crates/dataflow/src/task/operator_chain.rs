@@ -40,6 +40,10 @@ pub(super) struct OperatorChain {
     /// When its operators should next be advanced.
     pub wake: Option<Duration>,
     pub age: Age,
+    /// The log's time at its settled age. It is not saved, so a new instance does not know it at first.
+    pub settled_ms: Option<Time>,
+    /// When the last age that this instance has had from a sender was logged.
+    pub age_heard_ms: Option<Time>,
     /// One for each group of shuffles whose events it takes in the order of their watermarks.
     pub sorters: Vec<Sorter>,
 }
@@ -103,6 +107,8 @@ impl OperatorChain {
             sender,
             wake: Some(Duration::ZERO),
             age: Age::default(),
+            settled_ms: None,
+            age_heard_ms: None,
             sorters,
         })
     }

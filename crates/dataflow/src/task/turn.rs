@@ -184,6 +184,9 @@ impl Task {
             (end, self.cadence.is_forced) = (suspect.offset, true);
         }
 
+        if is_source {
+            self.note_input_batch(slice);
+        }
         let is_for_handover = self.is_for_handover(input, slice);
         let lane = &mut self.lanes[input.lane()];
         lane.wake = Some(Duration::ZERO);

@@ -179,3 +179,91 @@ fn windows_over_a_job_without_event_time_are_whole_through_crashes_and_rescales(
         assert_eq!(sums(writer.job(), reader.drained()), [5 * SHOPS; 16], "seed {seed}");
     }
 }
+
+const RELAYS: [&str; 3] = [
+    "INSERT INTO relayed SELECT shop, ts FROM seconds WHERE n >= 0",
+    "INSERT INTO relayed SELECT DISTINCT shop, ts FROM seconds",
+    "INSERT INTO relayed SELECT shop, ts FROM
+     (SELECT *, ROW_NUMBER() OVER (PARTITION BY shop, ts ORDER BY arrival) AS r FROM seconds) WHERE r = 1",
+];
+
+/// The jobs of a chain of three. The first gives a row for each shop and second, and the last counts those.
+fn chain(first: &str, relay: &str, tasks: u32) -> [Rehearsal; 3] {
+    let last = "INSERT INTO fives SELECT COUNT(*)
+        FROM TUMBLE(TABLE relayed, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_start, window_end";
+    [(tasks, first), (3, relay), (5, last)].map(|(tasks, insert)| {
+        let tables = "DROP TABLE seconds; CREATE TABLE seconds (shop INT, n BIGINT, ts TIMESTAMP(3), arrival AS PROCTIME());
+            CREATE TABLE relayed (shop INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts);";
+        job(tasks, "", &format!("{tables} {insert}"))
+    })
+}
+
+const FIRSTS: [&str; 2] = [
+    "INSERT INTO seconds SELECT shop, COUNT(*), window_start
+     FROM TUMBLE(TABLE sales, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY shop, window_start, window_end",
+    "INSERT INTO seconds SELECT shop, 1, ts FROM (SELECT DISTINCT shop, ts FROM sales)",
+];
+
+/// Has the first job work off its backlog bit by bit, while time passes for the second. Gives the third's sums.
+fn pass_backlog_on(
+    [first, mut relay, mut reader]: [Rehearsal; 3],
+    seed: u64,
+    now: i64,
+) -> Vec<i64> {
+    let mut first = Scheduler::new(first, seed, 0);
+    for round in 0..60 {
+        match round {
+            ..40 => first.run(40),
+            _ => {
+                pass_log_time(first.drained(), now + 1000 * round);
+                // A backlog's last row need not be its latest, so one more second follows.
+                sell(first.job(), if round == 45 { 42..43 } else { 0..0 });
+                first.job().run();
+            }
+        }
+        relay.receive_from(first.job(), "seconds");
+        pass_log_time(&mut relay, now + 1000 * round);
+        relay.run();
+    }
+    reader.receive_from(&mut relay, "relayed");
+    assert_eq!(reader.take::<Value>("fives-rejects").len(), 0, "seed {seed}");
+    Vec::from_iter(reader.take::<Value>("fives").iter().map(|it| it["n"].as_i64().unwrap()))
+}
+
+#[test]
+fn a_job_without_event_time_keeps_the_backlog_of_its_input_from_making_rows_late() {
+    for seed in 0..12 {
+        let choice = seed as usize;
+        let mut jobs = chain(FIRSTS[choice % 2], RELAYS[choice % 3], [12, 3][choice / 6]);
+        sell_live(&mut jobs[0], 0..42);
+        assert_eq!(pass_backlog_on(jobs, seed, 1_000_000), [5 * SHOPS; 8], "seed {seed}");
+    }
+}
+
+/// Logs 42 seconds of sales as they happen, with one in the middle that is dated in the future.
+fn sell_with_one_from_the_future(writer: &mut Rehearsal) {
+    for second in 0..42 {
+        writer.set_log_time(1000 * second);
+        sell(writer, second..second + 1);
+        if second == 12 {
+            writer.send_batch("sales", 0, [(None, Some(&br#"{"shop":0,"s":900}"#[..]))]);
+        }
+        writer.pass_age(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_row_from_the_future_in_a_backlog_counts_as_of_when_its_input_was_logged() {
+    for seed in 0..4 {
+        let mut jobs = chain(FIRSTS[1], RELAYS[seed as usize % 2], 8);
+        sell_with_one_from_the_future(&mut jobs[0]);
+        let sums = pass_backlog_on(jobs, seed, 42_000);
+        assert_eq!(sums[..8], [5 * SHOPS; 8], "seed {seed}");
+
+        let (mut writer, mut reader) = (job(3 + seed as u32, "", DISTINCT), job(5, "", SUMS));
+        sell_with_one_from_the_future(&mut writer);
+        writer.run();
+        (43..50).for_each(|second| pass_log_time(&mut writer, 1000 * second));
+        assert_eq!(self::sums(&mut writer, &mut reader)[..8], [5 * SHOPS; 8], "seed {seed}");
+    }
+}

@@ -31,6 +31,8 @@ const IDLE_COMMIT_MS: Time = 300_000;
 
 pub(super) struct Aging {
     ticks: Ticks,
+    /// When each feed's last tick was logged.
+    tick_times: BTreeMap<InputGroup, Time>,
     senders: Senders,
     announcers: Vec<AgeAnnouncer>,
     /// Brought up to date just before a commit.
@@ -73,8 +75,9 @@ impl Aging {
             announcers
                 .extend(sending.map(|lane| AgeAnnouncer::new(tag, number, lane, is_for_state)));
         }
-        let (ticks, committed) = Default::default();
-        Self { ticks, senders, announcers, saved: Table::new(), is_saved: true, committed }
+        let (ticks, tick_times, committed) = Default::default();
+        let saved = Table::new();
+        Self { ticks, tick_times, senders, announcers, saved, is_saved: true, committed }
     }
 
     pub fn stores(&self) -> [SharedStore; 2] {
@@ -84,6 +87,11 @@ impl Aging {
     /// The next record of the task's own partitions was logged no later than this.
     pub fn birth(&self) -> Time {
         self.ticks.bound
+    }
+
+    /// The age up to which the task has read its own partitions.
+    pub fn settled_by_ticks(&self, inputs: &Inputs) -> Time {
+        self.ticks.age(inputs).settled
     }
 
     /// The tags in which it tells later stages its age.
@@ -185,6 +193,7 @@ impl Task {
         }
         self.time_quiet_partitions(feed, tick)?;
         let fullness = self.aging.ticks.take(feed, tick)?;
+        self.aging.tick_times.insert(feed, tick.mark.logged_ms as Time);
         self.end_quiet_partitions(feed, tick);
         (self.aging.is_saved, self.reading_lane) = (false, None);
         self.show_ticks();
@@ -206,12 +215,17 @@ impl Task {
     }
 
     /// Gives the lanes of the first stage the age that follows from the ticks, as far as all that other
-    /// tasks have to forward has arrived.
+    /// tasks have to forward has arrived, and as far as the jobs that write its inputs have come.
     pub(super) fn show_ticks(&mut self) {
         let mut age = self.aging.ticks.age(&self.inputs);
+        let read = age.settled;
         self.forwarding.iter_mut().for_each(|it| age.settled = it.limit_age(age.settled));
+        let read_ms = self.aging.tick_times.values().min();
+        let mut settled_ms = read_ms.map(|it| it.saturating_sub(read.saturating_sub(age.settled)));
+        self.writers.hold_back(&mut age.settled, &mut settled_ms);
         for lane in self.lanes.iter_mut().take_while(|lane| lane.stage == 0) {
             lane.raise_age(age);
+            lane.settled_ms = settled_ms;
         }
         self.announce_age_if_due();
     }

@@ -5,7 +5,7 @@
 //! state go by the least of those, and dates what it keeps by the greatest.
 //!
 //! ```text
-//! slice = sender, an age that none of its events exceeds until its next slice, its settled age
+//! slice = sender, an age that none of its events exceeds until its next slice, its settled age, [the log's time at that]
 //! ```
 
 use tagline_log::{Slice, Tag};
@@ -55,6 +55,7 @@ impl AgeAnnouncer {
             let (age, mut data) = (lane.age, Vec::new());
             self.announced = Age { logged: age.logged.saturating_add(GRAIN_MS), ..age };
             put(&mut data, &(self.sender, self.announced.logged, self.announced.settled));
+            lane.settled_ms.iter().for_each(|ms| put(&mut data, ms));
             Part { tag: self.tag, count: 1, data: data.into() }
         })
     }
@@ -77,6 +78,8 @@ struct Shuffle {
     has_watermarks: bool,
     /// By sender.
     settled: Vec<Time>,
+    /// The log's time at each of those ages, if this instance has heard it.
+    settled_ms: Vec<Option<Time>>,
 }
 
 /// An age that all of a lane's senders have reached, but that events before it have not: they wait
@@ -84,6 +87,7 @@ struct Shuffle {
 struct Awaited {
     lane: usize,
     settled: Time,
+    settled_ms: Option<Time>,
 }
 
 impl Senders {
@@ -103,6 +107,7 @@ impl Senders {
             lane,
             has_watermarks,
             settled: vec![0; senders as usize],
+            settled_ms: vec![None; senders as usize],
         });
     }
 
@@ -127,9 +132,15 @@ impl Senders {
     }
 
     pub fn receive(&mut self, slice: &Slice, lane: &mut OperatorChain) -> Result<(), DecodeError> {
-        let (sender, logged, settled): (u32, Time, Time) = take(&mut &slice.data[..])?;
+        let mut data = &slice.data[..];
+        let (sender, logged, settled): (u32, Time, Time) = take(&mut data)?;
         lane.raise_age(Age { logged, ..lane.age });
-        self.note(slice.tag, sender, settled)
+        lane.age_heard_ms = lane.age_heard_ms.max(Some(slice.mark.logged_ms as Time));
+        self.note(slice.tag, sender, settled)?;
+        let shuffle = self.shuffles.iter_mut().find(|it| it.tag == slice.tag).ok_or(DecodeError)?;
+        shuffle.settled_ms[sender as usize] =
+            (!data.is_empty()).then(|| take(&mut data)).transpose()?;
+        Ok(())
     }
 
     /// The settled age of each sender to this tag.
@@ -156,13 +167,14 @@ impl Senders {
                 let shuffles = self.shuffles.iter();
                 let shuffles =
                     shuffles.filter(|it| it.lane == index && (it.has_watermarks || needs_all));
-                if let Some(&settled) = shuffles.flat_map(|it| &it.settled).min()
+                let all = shuffles.flat_map(|it| it.settled.iter().zip(&it.settled_ms));
+                if let Some((&settled, &settled_ms)) = all.min_by_key(|it| (it.0, it.1.is_none()))
                     && settled > lane.age.settled
                     && self.awaited.iter().all(|it| it.lane != index)
                     && !self.first_grace.holds_back(&mut self.saved, lane, settled)
                 {
                     lane.sorters.iter_mut().for_each(Sorter::mark_waiting);
-                    self.awaited.push(Awaited { lane: index, settled });
+                    self.awaited.push(Awaited { lane: index, settled, settled_ms });
                 }
             }
             has_risen |= self.end_waits(lanes);
@@ -172,11 +184,12 @@ impl Senders {
 
     fn end_waits(&mut self, lanes: &mut [OperatorChain]) -> bool {
         let before = self.awaited.len();
-        self.awaited.retain(|&Awaited { lane, settled }| {
+        self.awaited.retain(|&Awaited { lane, settled, settled_ms }| {
             let lane = &mut lanes[lane];
             let must_wait = lane.sorters.iter().any(Sorter::has_marked);
             if !must_wait {
                 lane.raise_age(Age { settled, ..lane.age });
+                lane.settled_ms = settled_ms;
             }
             must_wait
         });

@@ -13,11 +13,13 @@
 //!
 //! A job that does not wait for its watermark, such as a `DISTINCT`, announces its [age](super::aging) instead: how far
 //! it has written all that follows from its input. A witness is then dated by the age of the input that it came from.
+//! If its input is announced too, it [holds that age back](relay), and announces even if it has no shuffle.
 //!
 //! Announcements are in the stream's [own tag](Tag::announcements), and go as its records do. To miss one only delays
 //! a watermark. `journal/chained-jobs.md` has the designs that were turned down.
 
 mod receiver;
+mod relay;
 mod sender;
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +45,10 @@ struct Announcement {
     witnesses: Vec<u8>,
     /// Set if the watermark is an age. The input that led to the witnesses was logged no later than this.
     witness_age: Option<Time>,
+    /// A watermark above this has passed all rows of this marker, and of those up to the task's next announcement.
+    bound: Time,
+    /// If the watermark is an age, the log's time at that age. No witness that it passes counts as later than this.
+    settled_ms: Option<Time>,
 }
 
 /// The tag with the announcements for one of a job's streams.

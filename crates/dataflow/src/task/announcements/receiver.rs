@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_batch::{Unpacker, batches};
+use tagline_batch::{Batch, Unpacker, batches};
 use tagline_log::{ShardId, Slice, Stamp, Tag, format};
 use tagline_state::encoding::DecodeError;
 use tagline_state::{SharedStore, Table, Time};
 
+use super::relay::AgeHolds;
 use super::{Announcement, tag_of};
 use crate::graph::InputGroup;
 use crate::message::{Message, WatermarkCap};
@@ -48,6 +49,10 @@ struct WriterProgress {
     passed: Option<Witness>,
     /// The stamp of the last announcement from each shard.
     read_to: BTreeMap<ShardId, Stamp>,
+    /// Only a job that announces its own age has any.
+    holds: AgeHolds,
+    /// For a writer that goes by age, the log's time at its watermark.
+    settled_ms: Option<Time>,
 }
 
 impl Announcement {
@@ -58,8 +63,9 @@ impl Announcement {
 
 impl WriterProgress {
     fn new(writer: (u32, bool)) -> Self {
-        let (generations, waiting, passed, read_to) = Default::default();
-        Self { writer, generations, watermark: Time::MIN, waiting, passed, read_to }
+        let (generations, waiting, passed, read_to, holds, settled_ms) = Default::default();
+        let watermark = Time::MIN;
+        Self { writer, generations, watermark, waiting, passed, read_to, holds, settled_ms }
     }
 
     /// Takes an announcement and its witnesses, and gives the reader's watermark that follows from them.
@@ -76,7 +82,12 @@ impl WriterProgress {
         };
         let own = tasks.get_mut(said.sender as usize).ok_or(DecodeError)?;
         *own = said.watermark.max(*own);
-        self.watermark = self.watermark.max(tasks.iter().copied().fold(Time::MAX, Time::min));
+        let least = tasks.iter().copied().fold(Time::MAX, Time::min);
+        if least > self.watermark {
+            let lead = said.watermark.saturating_sub(least);
+            self.settled_ms = said.settled_ms.map(|it| it.saturating_sub(lead));
+            self.watermark = least;
+        }
         self.generations.push((said.generation, tasks));
         self.generations.drain(..self.generations.len().saturating_sub(GENERATIONS));
 
@@ -121,11 +132,13 @@ impl WriterProgress {
     }
 }
 
-/// An input of which the task has a partition, and whose watermark may come from the job that writes it.
+/// An input whose watermark or age may come from the job that writes it.
 struct Followed {
     tag: Tag,
     feed: InputGroup,
     inlet: usize,
+    /// Whether the task's watermark for it goes by the writer's. If not, only its age does.
+    moves_watermark: bool,
     /// Whether a job writes it now, or only did once. None if neither is known, and its tag is not read.
     has_writer: Option<bool>,
 }
@@ -134,17 +147,30 @@ pub(in crate::task) struct AnnouncementReceiver {
     inputs: Vec<Followed>,
     /// By the stream's space.
     writers: Table<u32, WriterProgress>,
+    /// Whether the job announces its age, and so must [relay](super::relay) its inputs' announcements.
+    relays: bool,
 }
 
 impl AnnouncementReceiver {
     pub fn new(wiring: &PlannedJob, lanes: &[OperatorChain], inputs: &Inputs) -> Self {
-        let followed = lanes[0].graph.inlets.iter().enumerate().filter(|it| it.1.follows_writer());
+        let graph = &lanes[0].graph;
+        let relays = graph.last_announcing_stage > 0 || graph.only_relays();
+        let followed = graph.inlets.iter().enumerate().filter(|it| it.1.frontier.is_none());
         let followed = followed.filter_map(|(inlet, it)| {
             let tag = tag_of(&wiring.job, &it.stream);
-            let (_, feed) = inputs.partitions().find(|it| it.0.space() == tag.space())?;
-            Some(Followed { tag, feed, inlet, has_writer: None })
+            let own = inputs.partitions().find(|it| it.0.space() == tag.space());
+            // If one task of a job that only relays announces, all must.
+            let (_, feed) = own.or(inputs.partitions().find(|_| graph.only_relays()))?;
+            let moves_watermark = it.follows_writer();
+            (moves_watermark || relays).then_some(Followed {
+                tag,
+                feed,
+                inlet,
+                moves_watermark,
+                has_writer: None,
+            })
         });
-        Self { inputs: followed.collect(), writers: Table::of_own_types() }
+        Self { inputs: followed.collect(), writers: Table::of_own_types(), relays }
     }
 
     pub fn store(&self) -> SharedStore {
@@ -166,10 +192,28 @@ impl AnnouncementReceiver {
         })
     }
 
+    /// Lowers a settled age, and the log's time at that age, as far as the writers of the task's inputs are behind.
+    pub fn hold_back(&self, age: &mut Time, settled_ms: &mut Option<Time>) {
+        for input in self.inputs.iter().filter(|it| self.relays && it.has_writer != Some(false)) {
+            let heard = self.progress(input.tag.space(), |it| (it.holds.limit(), it.settled_ms));
+            let (limit, writers_ms) = heard.unwrap_or_default();
+            let held = limit.map_or(*age, |it| it.min(*age));
+            *settled_ms = settled_ms.map(|it| {
+                it.saturating_sub(age.saturating_sub(held)).min(writers_ms.unwrap_or(Time::MAX))
+            });
+            *age = held;
+        }
+    }
+
+    /// Whether any input has had an announcement.
+    pub fn has_heard(&self) -> bool {
+        self.inputs.iter().any(|it| self.progress(it.tag.space(), |_| ()).is_some())
+    }
+
     /// How far an idle timeout may take a partition's watermark. Its quiet may be an outage of the job that writes it.
     pub fn idle_limit(&self, partition: Tag) -> Time {
         let space = partition.space();
-        let input = self.inputs.iter().find(|it| it.tag.space() == space);
+        let input = self.inputs.iter().find(|it| it.tag.space() == space && it.moves_watermark);
         let written = input.filter(|it| it.has_writer != Some(false));
         written.and_then(|_| self.progress(space, WriterProgress::idle_limit)).unwrap_or(Time::MAX)
     }
@@ -199,6 +243,24 @@ impl AnnouncementReceiver {
 }
 
 impl Task {
+    /// Notes whether a slice of an input is announced, before its records are taken.
+    #[inline]
+    pub(in crate::task) fn note_input_batch(&mut self, slice: &Slice) {
+        let (receiver, space) = (&mut self.writers, slice.tag.space());
+        let is_written = |it: &Followed| it.has_writer.is_some() && it.tag.space() == space;
+        if !receiver.relays || !receiver.inputs.iter().any(is_written) {
+            return;
+        }
+        if Batch::parse(&slice.data).is_ok_and(|it| it.is_announced()) {
+            self.readers.iter_mut().for_each(|it| it.start_relaying());
+        } else if receiver.progress(space, |it| it.holds.limit()).flatten().is_some() {
+            // Whoever writes the stream now announces nothing, and so would never release them.
+            let mut progress = receiver.progress(space, WriterProgress::clone).expect("it holds");
+            (progress.holds, progress.settled_ms) = Default::default();
+            receiver.writers.insert(&space, progress);
+        }
+    }
+
     /// Takes the announcement at the front of a feed, once all that was due before it is done. Says no if the turn
     /// was over first.
     pub(in crate::task) fn take_announcement(
@@ -213,11 +275,14 @@ impl Task {
         } else if !self.settle_first_stage() {
             return Ok(false);
         }
+        let age = self.aging.settled_by_ticks(&self.inputs);
         let Self { writers: receiver, lanes, inputs, received, probation, step, .. } = self;
-        let inlet = receiver.inputs.iter().find(|it| it.tag == slice.tag).ok_or(DecodeError)?.inlet;
+        let &Followed { inlet, moves_watermark, .. } =
+            receiver.inputs.iter().find(|it| it.tag == slice.tag).ok_or(DecodeError)?;
         let said: Announcement = format::decode(&slice.data).map_err(|_| DecodeError)?;
         let (graph, mut witnesses) = (&mut lanes[0].graph, Vec::new());
-        let batch = batches(&said.witnesses).next().filter(|_| graph.span.contains(mark.logged_ms));
+        let batch = batches(&said.witnesses).next();
+        let batch = batch.filter(|_| moves_watermark && graph.span.contains(mark.logged_ms));
         for record in batch.map(|it| unpacker.records(it)).transpose()?.into_iter().flatten() {
             let record = record?;
             let (key, value, headers) = (record.key, record.value, record.headers());
@@ -237,7 +302,18 @@ impl Task {
         }
         let known = receiver.writers.get(&space).map(|it| it.clone());
         let mut progress = known.unwrap_or_else(|| WriterProgress::new(said.writer()));
-        let watermark = progress.hear(&said, witnesses)?;
+        let mut watermark = progress.hear(&said, witnesses)?;
+        // A row that is dated in the future counts as of when its writer's input was logged.
+        if let Some(settled_ms) = progress.settled_ms {
+            watermark = watermark.min(settled_ms.saturating_sub(graph.inlets[inlet].lateness));
+        }
+        if receiver.relays {
+            // No watermark would pass such a row before its time has come.
+            let latest =
+                if said.witness_age.is_some() { Time::MAX } else { mark.logged_ms as Time };
+            progress.holds.add(age, said.bound.min(latest));
+            progress.holds.release_below(progress.watermark);
+        }
         progress.read_to.insert(*shard, mark.stamp);
         receiver.writers.insert(&space, progress);
         for (&tag, &(_, input)) in inputs.roles.iter().filter(|it| it.0.space() == space) {
@@ -247,6 +323,10 @@ impl Task {
             }
         }
         self.reading_lane = None;
+        self.readers.iter_mut().for_each(|it| it.start_relaying());
+        if self.writers.relays {
+            self.show_ticks();
+        }
         Ok(true)
     }
 }
@@ -270,6 +350,8 @@ mod tests {
             watermark,
             witnesses: Vec::new(),
             witness_age: None,
+            bound: Time::MIN,
+            settled_ms: None,
         };
         let witness = witness.map(|timestamp| Witness { timestamp, watermark: 10 * timestamp });
         progress.hear(&said, Vec::from_iter(witness)).unwrap()

@@ -8,6 +8,7 @@ use tagline_batch::{Batch, BatchBuilder, Unpacker, mark_as_announced};
 use tagline_log::{Tag, format};
 use tagline_state::Time;
 
+use super::relay::DelayedAge;
 use super::{Announcement, tag_of};
 use crate::graph::{Graph, Output};
 use crate::plan::PlannedJob;
@@ -26,12 +27,19 @@ const MAX_WITNESSES: usize = 32;
 const WITNESS_BYTES: usize = 16 << 10;
 
 impl Graph {
-    /// The sinks of a stream whose readers get announcements. All its sinks must be in one stage, behind a shuffle.
+    /// The sinks of a stream whose readers get announcements. All its sinks must be in one stage, behind a shuffle,
+    /// unless the job [only relays](Self::only_relays).
     fn announced_sinks(&self, stream: &str) -> Option<Vec<&Output>> {
         let sinks = Vec::from_iter(self.outputs.iter().filter(|it| it.stream == stream));
         let stage = sinks.first()?.stage;
         let is_shuffled = |it: &Output| self.clocks_before(it).next().is_some();
-        sinks.iter().all(|it| it.stage == stage && is_shuffled(it)).then_some(sinks)
+        let are_shuffled = sinks.iter().all(|it| it.stage == stage && is_shuffled(it));
+        (are_shuffled || self.only_relays()).then_some(sinks)
+    }
+
+    /// Whether it has no shuffle and no event time, so that its outputs are in whatever order its inputs are.
+    pub(super) fn only_relays(&self) -> bool {
+        self.shuffles.is_empty() && !self.inlets.iter().any(|it| it.clock.is_awaited())
     }
 
     fn clocks_before(&self, sink: &Output) -> impl Iterator<Item = &Watermark> {
@@ -40,12 +48,20 @@ impl Graph {
 
     /// Whether the job itself waits for the watermark of these sinks. If not, its input may well have a quiet
     /// partition, which would stop its readers' windows.
-    fn are_timed(&self, sinks: &[&Output]) -> bool {
+    fn are_awaited(&self, sinks: &[&Output]) -> bool {
         sinks.iter().all(|sink| {
             self.clocks_before(sink).any(Watermark::is_awaited)
                 && self.clocks_before(sink).all(|it| it.grain().is_some())
                 && !self.is_frontier(&sink.clock)
         })
+    }
+
+    /// Whether they announce that watermark. Rows that have only the log's times, and wait for no window, are in
+    /// whatever order their input was, so they go by age.
+    fn are_timed(&self, sinks: &[&Output]) -> bool {
+        let keeps_order = self.inlets.iter().all(|it| it.is_timed_by_log)
+            && sinks.iter().flat_map(|it| self.clocks_before(it)).all(Watermark::is_prompt);
+        self.are_awaited(sinks) && !keeps_order
     }
 
     /// The last stage that announces its age to the readers of an output, or zero.
@@ -68,15 +84,19 @@ enum Measure {
         lane: usize,
         /// The batch with the latest row since the last announcement, and the age that its input had at most.
         unwitnessed: Option<(Bytes, Time)>,
+        /// Set if rows may wait for timers.
+        delay: Option<DelayedAge>,
     },
 }
 
 /// It is not saved: a new instance just says its watermark again.
 pub(in crate::task) struct AnnouncementSender {
     tag: Tag,
-    /// The next announcement, but for its watermark and its witnesses.
+    /// The next announcement, but for its watermark and its witnesses. Its bound is the last that was announced.
     template: Announcement,
     measure: Measure,
+    /// Whether it is in a job that only relays, and has not heard of an announcement for its input.
+    is_silent: bool,
     announced: Option<Time>,
     next_at: Duration,
 }
@@ -85,18 +105,19 @@ impl AnnouncementSender {
     /// Those of the task that has these lanes, and this number in its stage.
     pub fn all(wiring: &PlannedJob, lanes: &[OperatorChain], number: u32) -> Vec<Self> {
         let (job, mut senders) = (&wiring.job, Vec::new());
-        let later = lanes.iter().enumerate().filter(|(_, lane)| lane.stage > 0);
+        let later = lanes.iter().enumerate().filter(|&(at, lane)| lane.stage > 0 || at == 0);
         for (lane, OperatorChain { graph, stage, .. }) in later {
             let streams = job.plan.streams.iter().filter_map(|it| graph.announced_sinks(&it.name));
             for sinks in streams.filter(|sinks| sinks[0].stage == *stage) {
+                let clock = Watermark::least(sinks.iter().map(|it| it.clock.clone()).collect());
                 let measure = if graph.are_timed(&sinks) {
-                    let clock = Watermark::least(sinks.iter().map(|it| it.clock.clone()).collect());
                     let mut shuffles = graph.shuffles.iter().map(|it| &it.received);
                     let is_prompt = shuffles.any(|it| it.is_prompt() && clock.follows(it));
                     let witness_step = if is_prompt { PROMPT_WITNESS_STEP_MS } else { 1 };
                     Measure::EventTime { clock, witness_step, witnessed: Time::MIN }
                 } else {
-                    Measure::Age { lane, unwitnessed: None }
+                    let delay = graph.are_awaited(&sinks).then(|| DelayedAge::new(clock));
+                    Measure::Age { lane, unwitnessed: None, delay }
                 };
                 senders.push(Self {
                     tag: tag_of(job, &sinks[0].stream),
@@ -108,8 +129,11 @@ impl AnnouncementSender {
                         watermark: Time::MIN,
                         witnesses: Vec::new(),
                         witness_age: None,
+                        bound: Time::MIN,
+                        settled_ms: None,
                     },
                     measure,
+                    is_silent: *stage == 0,
                     announced: None,
                     next_at: Duration::ZERO,
                 });
@@ -125,15 +149,22 @@ impl AnnouncementSender {
         }
     }
 
+    /// Says that an input of the task is announced.
+    pub fn start_relaying(&mut self) {
+        self.is_silent = false;
+    }
+
     fn watermark(&self, lanes: &[OperatorChain]) -> Time {
         match &self.measure {
             Measure::EventTime { clock, .. } => clock.get(),
+            Measure::Age { delay: Some(delay), .. } => delay.get().0,
             Measure::Age { lane, .. } => lanes[*lane].age.settled,
         }
     }
 
     pub fn has_news(&self, lanes: &[OperatorChain]) -> bool {
         match self.measure {
+            _ if self.is_silent => false,
             Measure::Age { unwitnessed: Some(_), .. } => true,
             _ => Some(self.watermark(lanes)) > self.announced,
         }
@@ -141,6 +172,9 @@ impl AnnouncementSender {
 
     /// Marks a commit's batches for the stream, and adds an announcement behind them if one is due.
     pub fn announce(&mut self, now: Duration, lanes: &[OperatorChain], outputs: &mut Vec<Part>) {
+        if self.is_silent {
+            return;
+        }
         let is_own = |part: &Part| part.tag.space() == self.tag.space();
         for Part { data, .. } in outputs.iter_mut().filter(|it| is_own(it)) {
             let mut marked = BytesMut::from(std::mem::take(data));
@@ -159,17 +193,25 @@ impl AnnouncementSender {
                 }
                 // It may go back, or else one row from the future would be the last witness.
                 *witnessed = latest.unwrap_or(*witnessed);
+                let bound = |step: Time| (step * *witness_step).saturating_add(*witness_step - 1);
+                self.template.bound = latest.map_or(self.template.bound, bound);
                 let batches = Vec::from_iter(written.map(|it| parse(it)));
                 (witnesses(&batches, *witness_step, watermark), None, PERIOD)
             }
-            Measure::Age { lane, unwitnessed } => {
+            Measure::Age { lane, unwitnessed, delay } => {
+                self.template.settled_ms =
+                    delay.as_mut().map_or(lanes[*lane].settled_ms, |it| it.advance(&lanes[*lane]));
                 let time = |data: &[u8]| parse(data).max_timestamp_ms();
                 let earlier = unwitnessed.as_ref().map(|it| time(&it.0));
                 let latest = written.max_by_key(|it| time(it));
+                let logged = lanes[*lane].age.logged;
+                let exceeds_bound = latest.is_some() && logged > self.template.bound;
                 if let Some(data) = latest.filter(|it| Some(time(it)) >= earlier) {
-                    *unwitnessed = Some((data.clone(), lanes[*lane].age.logged));
+                    *unwitnessed = Some((data.clone(), logged));
                 }
-                if !is_due && (now < self.next_at || unwitnessed.is_none()) {
+                if exceeds_bound {
+                    self.template.bound = logged;
+                } else if !is_due && (now < self.next_at || unwitnessed.is_none()) {
                     return;
                 }
                 let (data, age) = unwitnessed.take().unzip();
