@@ -62,6 +62,12 @@ A JSON object behind an unknown id asks nothing, as in earlier releases. It is v
 
 The type of bare Protobuf is a stream's setting, but a job copies it into its parameters. A task that read the setting itself would decide differently after a takeover, and would need the catalog for any malformed record.
 
+### An id that a restore has lost
+
+A producer that runs on after a restore may use an id that the backup lacks, and jobs reject those records. Waiting instead was considered, since the lost ids are known to lie between the last that the backup has and the restore's floor.
+It was not built. Nothing brings such a schema back by itself, because a restarted producer gets a new id. So the wait would stop the whole partition, with every other producer's clicks, until an operator imported the schema,
+and for good if nobody has it any more or a damaged record falls in that range of a million ids. A reject costs only those records, pages at once, and can be undone: the id is never given to another schema, so it can be imported, and the records sent again.
+
 ## What reading costs
 
 The goal was no more CPU than JSON, and billing's tasks miss it on the standard load. These are nanoseconds of CPU an event, from three alternating runs of `FORMAT=... event_cost billing 100 4 10`
@@ -78,6 +84,10 @@ The next steps are to recognise a known frame without looking for JSON and heade
 
 An output is written as JSON first, and then encoded by its schema. That is slower than encoding events directly, but one encoder serves serde's types and SQL's rows, whose upserts are kept as JSON anyway.
 Billing's outputs are 2% of its events. The libraries' own conversions from JSON were not used: Avro's has no decimals or times from text, and Protobuf's needs RFC 3339 and takes no decimal for a string.
+
+A binary key is encoded after its partition has been chosen by its JSON. Going by its bytes, as Kafka's clients do, would have moved every key whenever its schema got a new id, and the task that has a key's state would not own that partition.
+
+SQL's times start in the year 0, where Protobuf's start in the year 1, and the decoder gives any earlier time as a number because Postgres has no year 0. So the writer rejects such a row, where the next job used to.
 
 The command that starts a job registers the schemas, and the ids become parameters. If tasks registered them, an incompatible schema would fail a running job instead of a command.
 

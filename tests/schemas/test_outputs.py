@@ -23,10 +23,13 @@ class Outputs(unittest.TestCase):
         produce(self.cluster.address, [(stream, "", json.dumps(it), None) for it in events])
 
     def values(self, stream: str, count: int) -> list[Any]:
+        return [it.value() for it in self.messages(stream, count)]
+
+    def messages(self, stream: str, count: int) -> list[Any]:
         consumer = Consumer({"bootstrap.servers": self.cluster.address, "group.id": "unused"})
         self.addCleanup(consumer.close)
         consumer.assign([TopicPartition(stream, 0, OFFSET_BEGINNING)])
-        return [it.value() for it in consumer.consume(count, 60)]
+        return consumer.consume(count, 60)
 
     def test_billing_writes_every_output_in_either_format(self) -> None:
         run, ts = self.cluster.run, now_ms()
@@ -66,5 +69,10 @@ class Outputs(unittest.TestCase):
         for form in "avro-confluent", "protobuf":
             query = f"{tables} SET 'execution.runtime-mode' = 'batch'; SELECT * FROM `{form}`"
             self.assertEqual(objects(self.cluster.run("sql", "--json", "-e", query)), [row])
+        keyed = f"{tables} CREATE TABLE keyed (id INT PRIMARY KEY, big BIGINT) WITH ('key.format' = 'avro-confluent');"
+        self.cluster.run("sql", "-e", f"{keyed} SET 'partitions' = '1'; INSERT INTO keyed SELECT id, big FROM plain")
+        key = self.messages("keyed", 1)[0].key()
+        self.assertEqual(read("avro", client(self.cluster.address), "keyed", {}, key), {"id": 1})
+        self.assertEqual(Api(self.cluster.address)("GET", "/subjects/keyed-key/versions"), [1])
         unfit = f"{tables} CREATE TABLE odd (`a b` INT) WITH ('format' = 'protobuf'); INSERT INTO odd SELECT id FROM plain"
         self.assertIn("cannot be written as protobuf", self.cluster.attempt("sql", "-e", unfit).stderr)

@@ -189,3 +189,6 @@ class Faults(unittest.TestCase):
         self.assertEqual((api("GET", "/subjects"), api.register("kept", numbered(0))), (["kept"], kept))
         self.assertGreater(api.register("new", numbered(99)), max(lost))
         self.assertEqual(api("GET", f"/schemas/ids/{lost[0]}"), 40403)
+        api("PUT", "/mode?force=true", mode="IMPORT")
+        self.assertEqual(api.register("lost-1", numbered(1), id=lost[0]), lost[0])
+        self.assertEqual(api("GET", f"/schemas/ids/{lost[0]}")["schema"], numbered(1))

@@ -27,7 +27,7 @@ pub use api::{
     Placement, Process, Reject, Shortage, Side, Sink, SortedLists, Source, State, Stream,
     TableSource, Timers, Unfinished, VersionedTable,
 };
-pub use api::{INPUT_PARAM, OUTPUT_SCHEMA_PARAM, SCHEMA_PARAM};
+pub use api::{INPUT_PARAM, SCHEMA_PARAM};
 pub use error::PlanError;
 pub use evolution::Rollout;
 pub use graph::Params;

@@ -10,7 +10,7 @@ use crate::expr::binding_as_format_21;
 use crate::local::Select;
 use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
 use crate::plan::{FormerPlans, FormerResults, Node, Operator, Plan, Table, Version, Windows};
-use crate::run::binary::FORMAT_PARAM;
+use crate::run::binary::{FORMAT_PARAM, KEY_FORMAT_PARAM};
 use crate::run::{PLAN_PARAM, QUERY_PARAM};
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
@@ -58,7 +58,9 @@ impl Insert {
         let is_same_text = params.get(QUERY_PARAM) == self.spec.params.get(QUERY_PARAM);
         params.get(PLAN_PARAM).is_some_and(|plan| {
             Version::of(plan) <= Some(self.version)
-                && params.get(FORMAT_PARAM) == self.spec.params.get(FORMAT_PARAM)
+                && [FORMAT_PARAM, KEY_FORMAT_PARAM]
+                    .iter()
+                    .all(|&it| params.get(it) == self.spec.params.get(it))
                 && (*plan == self.spec.params[PLAN_PARAM]
                     || self.former_plans.as_ref().is_some_and(|it| it.include(plan, is_same_text)))
         })
@@ -275,8 +277,10 @@ impl Session {
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
         spec.params.insert(PLAN_PARAM.into(), plan.to_stored(self.version));
-        if plan.sink.format != Default::default() {
-            spec.params.insert(FORMAT_PARAM.into(), plan.sink.format.to_string());
+        let formats =
+            [(FORMAT_PARAM, plan.sink.format), (KEY_FORMAT_PARAM, plan.sink.key_encoding)];
+        for (param, format) in formats.into_iter().filter(|it| it.1 != Default::default()) {
+            spec.params.insert(param.into(), format.to_string());
         }
         Ok(Action::Insert(Box::new(Insert {
             spec,

@@ -41,7 +41,7 @@ pub use intake::Reject;
 pub use job::Job;
 pub use keyed::Keyed;
 pub use movable::{Movable, Placement};
-pub use output_schemas::{OUTPUT_SCHEMA_PARAM, OutputSchema};
+pub use output_schemas::OutputSchema;
 pub(crate) use process::Counted;
 pub use process::{Out, Process, State};
 pub use shortage::Shortage;

@@ -28,6 +28,7 @@ pub struct Sink<T> {
     value: Encoder<T>,
     schema: Option<Rc<OutputSchema>>,
     key: Option<Encoder<T>>,
+    key_schema: Option<Rc<OutputSchema>>,
     headers: Option<Getter<T, Headers>>,
     is_deletion: Option<Getter<T, bool>>,
 }
@@ -40,6 +41,7 @@ impl<T: 'static> Sink<T> {
             value: Box::new(encode),
             schema: None,
             key: None,
+            key_schema: None,
             headers: None,
             is_deletion: None,
         }
@@ -61,20 +63,20 @@ impl<T: 'static> Sink<T> {
     /// The schema is registered under `STREAM-value` when the job is started or upgraded, and can refer to no other.
     /// An event that does not fit it fails the task.
     pub fn with_schema(self, schema: SchemaTexts, message: &str) -> Self {
-        let (schema, stream, mut to_json) =
-            (OutputSchema::new(schema, message), self.stream.clone(), self.value);
-        // A job is defined for each of its partitions, most of which write few of its outputs.
-        let (shared, mut encoder, mut json) = (Rc::clone(&schema), None, Vec::new());
+        let (schema, mut to_json) = (OutputSchema::new(schema, message), self.value);
+        let (mut write, mut json) = (Rc::clone(&schema).writer(&self.stream), Vec::new());
         let encode = move |event: &T, out: &mut Vec<u8>| {
             json.clear();
             to_json(event, &mut json);
-            let compile =
-                || shared.compile().unwrap_or_else(|it| panic!("the schema of {stream}: {it}"));
-            let written = encoder.get_or_insert_with(compile).encode(&json, out);
-            written
-                .unwrap_or_else(|it| panic!("a record does not fit the schema of {stream}: {it}"));
+            write(&json, out);
         };
         Self { value: Box::new(encode), schema: Some(schema), ..self }
+    }
+
+    /// The same for its keys, whose schema is registered under `STREAM-key`. A record's partition goes by its key's
+    /// JSON, so it stays the same if the schema changes.
+    pub fn with_key_schema(self, schema: SchemaTexts, message: &str) -> Self {
+        Self { key_schema: Some(OutputSchema::new(schema, message)), ..self }
     }
 
     /// Gives each record the text of this as its key, instead of none.
@@ -120,10 +122,12 @@ impl<T: 'static> Stream<T> {
     /// goes where Kafka's Java client would have put that key.
     pub fn write(self, mut sink: Sink<T>) {
         let number = self.graph.borrow().outputs.len();
+        let mut write_key = sink.key_schema.clone().map(|it| it.writer(&sink.stream));
         let output = Output {
             stage: self.stage,
             stream: sink.stream,
             schema: sink.schema,
+            key_schema: sink.key_schema,
             shuffle: self.shuffle,
             clock: self.clock.clone(),
         };
@@ -136,7 +140,7 @@ impl<T: 'static> Stream<T> {
         for &inlet in &self.origins {
             self.graph.borrow_mut().inlets[inlet].is_awaited = true;
         }
-        let (mut key, mut value) = (Vec::new(), Vec::new());
+        let (mut key, mut binary_key, mut value) = (Vec::new(), Vec::new(), Vec::new());
         self.outlet.attach_in_order(move |step, event| {
             value.clear();
             let has_value =
@@ -145,8 +149,13 @@ impl<T: 'static> Stream<T> {
             let headers =
                 sink.headers.as_ref().map_or_else(Vec::new, |headers_of| headers_of(&event));
             let has_key = sink.key.as_mut().map(|encode| encode(&event, &mut key)).is_some();
-            let key = has_key.then_some(&key[..]);
+            let mut key = has_key.then_some(&key[..]);
             let partition = step.outbox.partition_for(key);
+            if let Some((write, json)) = write_key.as_mut().zip(key) {
+                binary_key.clear();
+                write(json, &mut binary_key);
+                key = Some(&binary_key);
+            }
             if !records.is_attached() {
                 return step.outbox.write((number, partition), step.time, (key, value), &headers);
             }

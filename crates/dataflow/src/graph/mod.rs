@@ -207,6 +207,8 @@ pub struct Output {
     pub stream: String,
     /// The schema of its values, if they are Avro or Protobuf.
     pub schema: Option<Rc<crate::api::OutputSchema>>,
+    /// The same for its keys.
+    pub key_schema: Option<Rc<crate::api::OutputSchema>>,
     /// One of the shuffles that brought its events to the stage.
     pub shuffle: Option<usize>,
     /// The watermark of its events.

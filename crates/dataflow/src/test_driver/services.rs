@@ -40,6 +40,12 @@ impl Rehearsal {
         self.schemas.insert(id, schema);
     }
 
+    /// The schemas with which it writes its outputs, by their subjects.
+    pub fn output_schemas(&self) -> BTreeMap<String, SchemaTexts> {
+        let schemas = self.tasks[0].task.graph().outputs.iter().flat_map(|it| it.schemas());
+        schemas.map(|(schema, subject, _)| (subject, schema.texts.clone())).collect()
+    }
+
     /// Frees the records and shuffled events that the tasks have been given. No crash or rescale may follow.
     #[doc(hidden)]
     pub fn forget_input(&mut self) {

@@ -105,7 +105,9 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
                 return refuse(*span, format!("a table of '{value}' needs a PRIMARY KEY"));
             }
         }
-        table.has_binary_keys |= name == KEY_FORMAT && FORMATS[1..].contains(&value.as_str());
+        if name == KEY_FORMAT {
+            table.key_encoding = value.trim_end_matches("-confluent").parse().unwrap_or_default();
+        }
         match IMPLIED_OPTIONS.iter().find(|(implied, _)| implied == name) {
             Some((_, values)) if values.contains(&value.as_str()) => {}
             Some((_, values)) => {
@@ -188,10 +190,8 @@ pub(crate) fn fit(
             name.span,
             format!("{name} has Debezium's change events, which cannot be written"),
         );
-    } else if table.has_binary_keys {
-        return refuse(name.span, "keys are written only as 'json' or 'raw'");
-    } else if let Some(Err(error)) = binary::schema(&table, table.format).map(|it| it.compile()) {
-        return refuse(name.span, format!("{name} cannot be written as {}: {error}", table.format));
+    } else if let Err(why) = binary::check_schemas(&table) {
+        return refuse(name.span, format!("{name} cannot be written as {why}"));
     }
     let is_field = |(_, origin): &(Field, Origin)| *origin == Origin::Field;
     table.primary_key = table

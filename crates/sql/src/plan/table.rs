@@ -30,11 +30,11 @@ pub(crate) struct Table {
     /// Whether Connect's schema is ignored, because the plan is of the first version and has made keys without it.
     #[serde(skip)]
     pub ignores_schema: bool,
-    /// What its options say. Only a query that writes it goes by these, and its job has the format as a parameter.
+    /// What its options say. Only a query that writes it goes by these, and its job has the formats as parameters.
     #[serde(skip)]
     pub format: OutputFormat,
     #[serde(skip)]
-    pub has_binary_keys: bool,
+    pub key_encoding: OutputFormat,
 }
 
 impl Table {

@@ -61,11 +61,7 @@ const DEFAULT_HORIZON: Duration = Duration::from_secs(24 * 3600);
 /// The kind of job that `INSERT INTO` starts.
 pub const SQL: Definition = Definition::new("sql", |job| {
     if let Some((plan, result)) = define(job, false) {
-        sink::write(
-            result,
-            &plan,
-            job.param_if_given(binary::FORMAT_PARAM, Default::default()).unwrap_or_default(),
-        );
+        sink::write(result, &plan, binary::Formats::of(job));
     }
 });
 

@@ -4,11 +4,10 @@ use std::cell::RefCell;
 
 use smol_str::SmolStr;
 use tagline_batch::{RAW_KEY_HEADER, needs_raw_key_header};
-use tagline_stream::schema::OutputFormat;
 use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
 
 use super::arrival::Arrival;
-use super::binary::in_format;
+use super::binary::{self, Formats};
 use super::calculation::Calculation;
 use super::conversion::Era;
 use super::flow::{Change, Changes, Flow};
@@ -18,7 +17,7 @@ use super::pending::Pending;
 use super::rejects::Rejected;
 use super::rekey;
 use crate::plan::Plan;
-use crate::value::json::RowWriter;
+use crate::value::json::{Field, RowWriter};
 use crate::value::{Fault, Row, Value, text_bytes};
 
 /// This leaves room in an event for its key.
@@ -27,19 +26,20 @@ const MAX_JSON_BYTES: usize = 2_000_000;
 /// A key, and its JSON unless it is deleted.
 pub(super) type Upsert = (SmolStr, Option<String>);
 
-pub(super) fn write(result: Input, plan: &Plan, format: OutputFormat) {
+pub(super) fn write(result: Input, plan: &Plan, formats: Formats) {
     let (table, stream) = (&plan.sink, &plan.sink.stream);
     let field = |at: usize| (at, table.columns[at].0.clone());
     let mut encoder = Encoder {
         keys: RowWriter::new(table.primary_key.iter().copied().map(field))
             .with_key_format(table.key_format),
         values: RowWriter::new((0..table.columns.len()).map(field)),
+        times: formats.time_columns(table),
         text: String::new(),
     };
     if table.primary_key.is_empty() {
         let records = result.convert(move |row| encoder.value(row)).into_rows();
         let sink = Sink::new(stream, |json: &String, out| out.extend(json.as_bytes()));
-        return records.write(in_format(sink, table, format));
+        return records.write(formats.apply(sink, table));
     }
     let upserts = match plan.upsert_key() {
         Some(key) => {
@@ -80,7 +80,7 @@ pub(super) fn write(result: Input, plan: &Plan, format: OutputFormat) {
         out.extend(json.as_deref().unwrap_or_default().as_bytes())
     });
     let sink =
-        in_format(sink, table, format).keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()));
+        formats.apply(sink, table).keyed_by_bytes(|(key, _), out| out.extend(key.as_bytes()));
     let (is_raw, (name, value)) = (table.has_raw_keys(), RAW_KEY_HEADER);
     let sink = sink.with_headers(move |(key, _)| {
         let is_needed = is_raw && needs_raw_key_header(key);
@@ -93,6 +93,8 @@ pub(super) fn write(result: Input, plan: &Plan, format: OutputFormat) {
 pub(super) struct Encoder {
     keys: RowWriter,
     values: RowWriter,
+    /// The columns whose times must be checked, since the format has no place for some.
+    times: Vec<(usize, Field)>,
     text: String,
 }
 
@@ -103,6 +105,7 @@ impl Encoder {
 
     #[inline]
     pub(super) fn value(&mut self, row: &[Value]) -> Result<String, Fault> {
+        self.times.iter().try_for_each(|(at, field)| binary::check_times(&row[*at], field))?;
         self.values.write(row, &mut self.text)?;
         match self.text.len() <= MAX_JSON_BYTES {
             true => Ok(self.text.clone()),

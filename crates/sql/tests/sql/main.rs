@@ -1,5 +1,6 @@
 //! SQL as its users meet it, on jobs that run in memory.
 
+mod binary;
 mod chains;
 mod changes;
 mod conversion;

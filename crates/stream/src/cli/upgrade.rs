@@ -95,7 +95,7 @@ impl UpgradeArgs {
                 return Ok(format!("{code} fits the state of {name}") + &describe(&rollout, name));
             }
             let mut rollout = rollout;
-            if graph.outputs.iter().any(|it| it.schema.is_some()) {
+            if graph.outputs.iter().any(|it| it.schemas().next().is_some()) {
                 super::output_schemas::register(admin, &graph, &mut params).await?;
                 rollout = Rollout::upgrade(&job, &definition, &params, definitions)?;
             }
