@@ -1,6 +1,7 @@
 //! An accepted connection, plain or encrypted, that can move to the runtime that will serve it.
 
 use std::io;
+use std::net::{TcpListener, ToSocketAddrs};
 use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -19,6 +20,14 @@ const IDLE_TIME: Duration = Duration::from_secs(15);
 /// It is then probed this often.
 const PROBE_TIME: Duration = Duration::from_secs(8);
 const PROBES: u32 = 3;
+
+/// Listens with as long a queue of calls as the kernel allows. The default of 128 is full as soon as a
+/// fleet of clients turns to a new leader, and each call that does not fit waits a second to be repeated.
+pub fn listen(address: impl ToSocketAddrs) -> io::Result<TcpListener> {
+    let listener = TcpListener::bind(address)?;
+    rustix::net::listen(&listener, i32::MAX)?;
+    Ok(listener)
+}
 
 /// Sends without delay, and notices a machine that has vanished. Otherwise a connection on which
 /// nothing is owed would be kept for ever, with its subscriptions and its seat.
@@ -186,3 +195,17 @@ macro_rules! via_layers {
 
 forward_io!(Wire, via_tcp);
 forward_io!(Socket, via_layers);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fleet_can_call_before_any_call_is_accepted() {
+        let listener = listen("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        for _ in 0..1000 {
+            std::net::TcpStream::connect_timeout(&address, Duration::from_secs(10)).unwrap();
+        }
+    }
+}

@@ -2,23 +2,29 @@
 //!
 //! Every connection to a log node passes through a proxy here. Across a cut, bytes are held and
 //! not dropped, as TCP would keep retrying them: when it heals, old messages arrive after all.
+//!
+//! The proxy must add no faults of its own. So no call waits for another, and a call costs no thread.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{Read, Write};
-use std::net::{Ipv4Addr, Shutdown, TcpListener, TcpStream};
+use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
-use std::thread;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::RwLock;
+use tagline_log::net::socket::listen;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
 
 use super::socket_owner::FarEnd;
 use crate::cluster::Process;
 
-/// Each connection has two threads. Beyond this many, callers are turned away.
-const MAX_LINKS: usize = 1_000;
+const THREADS: usize = 4;
 
 /// A process of the cluster, across its restarts. Log nodes come first, in the order of their
 /// ports.
@@ -39,7 +45,8 @@ struct Blocked {
 
 pub(super) struct Network {
     state: Arc<State>,
-    ports: Vec<u16>,
+    /// Its end closes the ports and all connections.
+    _proxies: Runtime,
 }
 
 #[derive(Default)]
@@ -48,7 +55,6 @@ struct State {
     cuts: RwLock<Vec<Weak<Blocked>>>,
     has_cut: AtomicBool,
     has_held_back: AtomicBool,
-    is_closed: AtomicBool,
 }
 
 /// A partition, which heals when this is dropped.
@@ -61,25 +67,21 @@ impl Network {
     /// Passes `count` ports from `front` up on to as many from `back` up.
     pub fn start(front: u16, back: u16, count: u16) -> Result<Self> {
         // Partitions must not quietly do nothing.
-        let probe = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        let _caller = TcpStream::connect(probe.local_addr()?)?;
-        FarEnd::of(&probe.accept()?.0).context("the network cannot be partitioned here")?;
+        let probe = listen((Ipv4Addr::LOCALHOST, 0))?;
+        let caller = std::net::TcpStream::connect(probe.local_addr()?)?;
+        FarEnd::of(caller.local_addr()?, caller.peer_addr()?)
+            .context("the network cannot be partitioned here")?;
 
-        let network = Self { state: Arc::default(), ports: (front..front + count).collect() };
+        let mut builder = runtime::Builder::new_multi_thread();
+        let proxies = builder.worker_threads(THREADS).thread_name("proxy").enable_all().build()?;
+        let (state, _inside) = (Arc::<State>::default(), proxies.enter());
         for index in 0..count {
-            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, front + index))?;
-            let state = network.state.clone();
-            thread::spawn(move || {
-                let calls = listener.incoming().flatten();
-                for caller in calls.take_while(|_| !state.is_closed.load(Ordering::Relaxed)) {
-                    if Arc::strong_count(&state) < MAX_LINKS {
-                        // If the node is down, the caller finds its connection closed.
-                        drop(Link::open(&state, caller, index.into(), back + index));
-                    }
-                }
-            });
+            let listener = listen((Ipv4Addr::LOCALHOST, front + index))?;
+            listener.set_nonblocking(true)?;
+            let listener = TcpListener::from_std(listener)?;
+            tokio::spawn(pass_calls(listener, state.clone(), index.into(), back + index));
         }
-        Ok(network)
+        Ok(Self { state, _proxies: proxies })
     }
 
     /// Says whose calls `process` makes. All others are those of [`STRANGERS`].
@@ -126,12 +128,15 @@ impl Network {
     }
 }
 
-impl Drop for Network {
-    fn drop(&mut self) {
-        self.state.is_closed.store(true, Ordering::Relaxed);
-        // A last call wakes each listener.
-        for &port in &self.ports {
-            drop(TcpStream::connect((Ipv4Addr::LOCALHOST, port)));
+async fn pass_calls(listener: TcpListener, state: Arc<State>, callee: Member, port: u16) {
+    loop {
+        match listener.accept().await {
+            // If the node is down, the caller finds its connection closed.
+            Ok((caller, _)) => drop(tokio::spawn(Link::serve(state.clone(), caller, callee, port))),
+            Err(error) => {
+                eprintln!("The proxy of port {port} cannot take a call: {error}");
+                sleep(RESEND_TIME).await;
+            }
         }
     }
 }
@@ -139,74 +144,95 @@ impl Drop for Network {
 /// One connection through a proxy.
 struct Link {
     state: Arc<State>,
-    caller: TcpStream,
-    node: TcpStream,
     callee: Member,
     far_end: FarEnd,
-    /// The member that called, if any did. It is looked for when a cut first makes it matter.
-    member: OnceLock<Option<Member>>,
+    /// The member that called. It is looked for when a cut first makes it matter.
+    caller: OnceCell<Member>,
 }
 
 impl Link {
-    fn open(state: &Arc<State>, caller: TcpStream, callee: Member, port: u16) -> Result<()> {
-        let node = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+    async fn serve(
+        state: Arc<State>,
+        mut caller: TcpStream,
+        callee: Member,
+        port: u16,
+    ) -> Result<()> {
+        let far_end = FarEnd::of(caller.peer_addr()?, caller.local_addr()?)?;
+        let mut node = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
         caller.set_nodelay(true)?;
         node.set_nodelay(true)?;
-        let (state, far_end) = (state.clone(), FarEnd::of(&caller)?);
-        let link = Arc::new(Self { state, caller, node, callee, far_end, member: OnceLock::new() });
-        for to_node in [true, false] {
-            let link = link.clone();
-            thread::Builder::new().name("proxy".into()).spawn(move || link.carry(to_node))?;
-        }
+        let link = Self { state, callee, far_end, caller: OnceCell::new() };
+        let ((from_caller, to_caller), (from_node, to_node)) = (caller.split(), node.split());
+        tokio::join!(
+            link.carry(from_caller, to_node, true),
+            link.carry(from_node, to_caller, false)
+        );
         Ok(())
     }
 
-    fn carry(&self, to_node: bool) {
-        let (mut from, mut to) =
-            if to_node { (&self.caller, &self.node) } else { (&self.node, &self.caller) };
-        let mut buffer = vec![0; 64 << 10];
+    async fn carry(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>, to_node: bool) {
+        let mut buffer = Vec::with_capacity(64 << 10);
         loop {
-            let count = from.read(&mut buffer).unwrap_or(0);
-            if self.meets(to_node, |fault| fault.loss.is_some_and(rand::random_bool)) {
-                thread::sleep(RESEND_TIME);
+            buffer.clear();
+            let count = from.read_buf(&mut buffer).await.unwrap_or(0);
+            if self.meets(to_node, |fault| fault.loss.is_some_and(rand::random_bool)).await {
+                sleep(RESEND_TIME).await;
             }
-            while self.meets(to_node, |fault| fault.loss.is_none()) {
+            while self.meets(to_node, |fault| fault.loss.is_none()).await {
                 self.state.has_held_back.store(true, Ordering::Relaxed);
-                thread::sleep(Duration::from_millis(5));
+                sleep(Duration::from_millis(5)).await;
             }
             if count == 0 {
-                return drop(to.shutdown(Shutdown::Write));
+                return drop(to.shutdown().await);
             }
-            if to.write_all(&buffer[..count]).is_err() {
-                return drop(from.shutdown(Shutdown::Read));
+            if to.write_all(&buffer).await.is_err() {
+                return;
             }
         }
     }
 
     /// Whether this direction has a fault that `strikes`.
-    fn meets(&self, to_node: bool, strikes: impl Fn(&Blocked) -> bool) -> bool {
-        let cuts: Vec<_> = self.state.cuts.read().iter().filter_map(Weak::upgrade).collect();
-        let direction =
-            |caller| if to_node { (caller, self.callee) } else { (self.callee, caller) };
-        let caller = || self.member().unwrap_or(STRANGERS);
-        cuts.iter().any(|cut| cut.directions.contains(&direction(caller())) && strikes(cut))
+    async fn meets(&self, to_node: bool, strikes: impl Fn(&Blocked) -> bool) -> bool {
+        if self.state.cuts.read().iter().all(|cut| cut.strong_count() == 0) {
+            return false;
+        }
+        let caller = *self.caller.get_or_init(|| self.find_caller()).await;
+        let direction = if to_node { (caller, self.callee) } else { (self.callee, caller) };
+        let cuts = self.state.cuts.read();
+        let mut cuts = cuts.iter().filter_map(Weak::upgrade);
+        cuts.any(|cut| cut.directions.contains(&direction) && strikes(&cut))
     }
 
-    fn member(&self) -> Option<Member> {
-        *self.member.get_or_init(|| {
-            let members = self.state.members.read().clone();
-            members
-                .into_iter()
-                .find(|&(_, it)| self.far_end.is_held_by(it))
-                .map(|(member, _)| member)
-        })
+    /// It reads the open files of every member, and waits while one starts.
+    async fn find_caller(&self) -> Member {
+        let (state, far_end) = (self.state.clone(), self.far_end.clone());
+        let search = tokio::task::spawn_blocking(move || {
+            let members = state.members.read().clone();
+            members.into_iter().find(|&(_, it)| far_end.is_held_by(it)).map(|(member, _)| member)
+        });
+        search.await.ok().flatten().unwrap_or(STRANGERS)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
     use super::*;
     use crate::cluster::free_ports;
+
+    #[test]
+    fn a_node_that_accepts_nothing_does_not_stop_its_proxy() {
+        let port = free_ports(2).unwrap();
+        let _paused = TcpListener::bind((Ipv4Addr::LOCALHOST, port + 1)).unwrap();
+        let _network = Network::start(port, port + 1, 1).unwrap();
+        // These are more than the node's queue and a default one for the proxy hold together.
+        for _ in 0..300 {
+            let address = (Ipv4Addr::LOCALHOST, port).into();
+            TcpStream::connect_timeout(&address, Duration::from_secs(10)).unwrap();
+        }
+    }
 
     #[test]
     fn a_one_way_cut_holds_one_direction_until_it_heals() {

@@ -5,7 +5,7 @@
 //! churning.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Result, ensure};
 use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink, recv, send, socket};
@@ -21,13 +21,15 @@ const TYPE_AT: usize = 4;
 const INODE_AT: usize = 84;
 
 /// The far end of a connection.
+#[derive(Clone)]
 pub(super) struct FarEnd {
     /// As it appears among its holder's open files.
     name: String,
 }
 
 impl FarEnd {
-    pub fn of(connection: &TcpStream) -> Result<Self> {
+    /// The socket at `far` that is connected to `near`.
+    pub fn of(far: SocketAddr, near: SocketAddr) -> Result<Self> {
         let address = [Ipv4Addr::LOCALHOST.octets(), [0; 4], [0; 4], [0; 4]].concat();
         let (every_state, no_cookie, any_interface) = ([0xff; 4], [0xff; 8], [0; 4]);
         let request = [
@@ -37,8 +39,8 @@ impl FarEnd {
             &[0; 8],
             &INET_AND_TCP,
             &every_state,
-            &connection.peer_addr()?.port().to_be_bytes(),
-            &connection.local_addr()?.port().to_be_bytes(),
+            &far.port().to_be_bytes(),
+            &near.port().to_be_bytes(),
             &address,
             &address,
             &any_interface,

@@ -3,7 +3,6 @@
 pub(crate) mod startup;
 
 use std::fs::{self, Permissions};
-use std::net::TcpListener;
 use std::num::NonZero;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -13,6 +12,7 @@ use bytesize::ByteSize;
 use tagline_controller::startup::Startup;
 use tagline_controller::{Agent, Helpers, InitialNode, default_shards, genesis};
 use tagline_kafka::{Broker, Host, Threads};
+use tagline_log::net::socket::listen;
 use tagline_log::{ClusterId, Identity, Membership, NodeId, OtherProtocol, Topology};
 use tagline_metadata::{Admin, AdminError, Edit, Node, SurveyRequest, WorkerId};
 use tagline_monitor::HttpServer;
@@ -100,8 +100,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let (id, node) = (NodeId(args.id), args.describe()?);
     let (startup, store) = (args.startup(&node)?, args.store());
-    let listener =
-        TcpListener::bind(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
+    let listener = listen(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
     let Found { cluster, topology, is_confirmed } =
         find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
     topology.iter().try_for_each(|it| check_address(&startup, it))?;
