@@ -25,6 +25,24 @@ pub(crate) fn is_hand_written<V>() -> bool {
 }
 
 impl Notes {
+    /// Whether to note which parts are reached. Of the thousands of passes with a forced value, only the anatomy is used.
+    pub(crate) fn keeps_reach(&self) -> bool {
+        self.forced.is_none()
+    }
+
+    /// The variant of the enum at `path` that holds the forced switch. A pass through any other would not meet it.
+    pub(crate) fn variant_with_forced_switch(
+        &self,
+        path: &str,
+        variants: &[&str],
+    ) -> Option<usize> {
+        let inner = self.forced.as_ref()?.0.strip_prefix(path)?.strip_prefix("::")?;
+        let holds = |name: &&str| {
+            inner.strip_prefix(name).is_some_and(|rest| rest.starts_with(['.', '?', '[', ':']))
+        };
+        variants.iter().position(holds)
+    }
+
     pub(crate) fn add_switches(&mut self, paths: impl Iterator<Item = String>) {
         for path in paths.take(SWITCHES_PER_VISITOR) {
             if self.switches.iter().all(|it| it.0 != path) {
@@ -62,5 +80,45 @@ pub(crate) fn add_conditional_parts<T: Data>(usual: &mut Notes) {
             condition += &format!(" or one of {} others", values.len() - 1);
         }
         usual.findings.anatomy.insert(condition + ",", fact);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use serde::{Deserialize, Deserializer, Serialize};
+
+    use crate::Packed;
+    use crate::schema::probe::findings;
+
+    thread_local!(static READS: Cell<usize> = const { Cell::new(0) });
+
+    #[derive(Serialize)]
+    struct Counted(u8);
+
+    impl<'de> Deserialize<'de> for Counted {
+        fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+            READS.set(READS.get() + 1);
+            u8::deserialize(deserializer).map(Self)
+        }
+    }
+
+    #[derive(Serialize, Deserialize)]
+    enum Entry {
+        Key(Packed),
+        KeyCount(Counted),
+    }
+
+    #[test]
+    fn the_values_of_a_switch_are_tried_only_in_its_own_variant() {
+        let conditional = |prefix: &str, anatomy: crate::schema::probe::Schema| {
+            let parts = anatomy.into_keys().filter(|it| it.contains(", if "));
+            Vec::from_iter(parts.map(|it| it.replace(prefix, "")))
+        };
+        let found = conditional("::Key", findings::<Entry>().anatomy);
+        assert!(READS.get() < 10, "the other variant was read {} times", READS.get());
+        assert!(!found.is_empty());
+        assert_eq!(found, conditional("::Key", findings::<Packed>().anatomy));
     }
 }

@@ -178,7 +178,8 @@ impl<'a> Parts<'a> {
             let before_others = steps.split_last().map_or(&[][..], |it| it.1);
             probe.notes.add_switches(before_others.iter().map(|step| probe.path.clone() + step));
         }
-        for (at, step) in steps.iter().enumerate().filter(|_| !probe.within.is_repeat) {
+        let is_noted = !probe.within.is_repeat && probe.notes.keeps_reach();
+        for (at, step) in steps.iter().enumerate().filter(|_| is_noted) {
             probe.notes.findings.hidden.insert(probe.path.clone() + step, types.get(at).copied());
         }
         steps.reverse();
@@ -196,7 +197,7 @@ impl<'de> SeqAccess<'de> for Parts<'_> {
         let Some(step) = self.1.pop() else { return Ok(None) };
         let is_noted = !self.0.within.is_repeat;
         let part = self.0.step(&step);
-        if is_noted {
+        if is_noted && part.notes.keeps_reach() {
             part.notes.reached.insert(part.path.clone());
             part.notes.findings.types.entry(type_name::<S::Value>()).or_insert(part.path.clone());
         }
@@ -327,7 +328,9 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         let value = visitor.visit_seq(&mut parts)?;
         // A type may name the most that it reads. What it leaves is not stored.
         let Parts(probe, unread) = parts;
-        probe.notes.reached.extend(unread.iter().map(|step| probe.path.clone() + step));
+        if probe.notes.keeps_reach() {
+            probe.notes.reached.extend(unread.iter().map(|step| probe.path.clone() + step));
+        }
         Ok(value)
     }
 
@@ -383,7 +386,8 @@ impl<'de> Deserializer<'de> for Probe<'_> {
     {
         self.enter::<V::Value>()?;
         self.note(format!("one of {}", variants.join(" | ")));
-        let index = self.choose(variants.len());
+        let forced = self.notes.variant_with_forced_switch(&self.path, variants);
+        let index = forced.unwrap_or_else(|| self.choose(variants.len()));
         self.path += &format!("::{}", variants.get(index).unwrap_or(&""));
         visitor.visit_enum(Variant(self, index as u32))
     }
