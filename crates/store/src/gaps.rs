@@ -135,14 +135,6 @@ impl Store {
         unclaimed.iter().map(range).collect()
     }
 
-    /// Whether what trims have left of a range is within one gap.
-    pub fn lacks(&self, id: ShardId, range: SliceRange) -> bool {
-        let Some(shard) = self.shards.present.get(&id) else { return false };
-        Gap::from(range).within(shard.trimmed(range.tag), Stamp::MAX).is_none_or(|rest| {
-            shard.gaps.of(range.tag).any(|it| it.after <= rest.after && rest.through <= it.through)
-        })
-    }
-
     /// The stamp up to which each of a tag's slices is here, was trimmed, or is in a gap.
     pub fn accounted_through(&self, id: ShardId, tag: Tag) -> Stamp {
         let gaps = self.shards.present.get(&id).into_iter().flat_map(|shard| shard.gaps.of(tag));

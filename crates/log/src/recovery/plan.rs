@@ -30,8 +30,11 @@ pub struct Plan {
     /// The shards in trouble that it leaves as they are.
     pub unplanned: Vec<UnplannedShard>,
     /// The slices that damage has taken from every replica of a running shard, and those that a stopped
-    /// one's only survivor had yet to copy.
+    /// one's only survivor with a log had yet to copy. The latter are only a bound: see [`Plan::proven_losses`].
     pub lost_slices: BTreeMap<ShardId, Vec<SliceRange>>,
+    /// What each replica that follows first has yet to copy.
+    #[serde(skip)]
+    uncopied: BTreeMap<(ShardId, NodeId), Vec<SliceRange>>,
     /// The moves that the replicas know of. The caller adds those of the catalog.
     #[serde(skip)]
     pub moves: KnownMoves,
@@ -127,7 +130,9 @@ impl Plan {
         }
 
         let (moves, guests) = (KnownMoves::of(surveys), KnownGuests::of(surveys));
-        let mut plan = Self { moves, guests, ..Self::default() };
+        let logs = surveys.iter().flat_map(|it| &it.logs);
+        let uncopied = logs.map(|it| ((it.shard, it.survivor.node), it.uncopied.clone())).collect();
+        let mut plan = Self { moves, guests, uncopied, ..Self::default() };
         let mut stopped = Vec::new();
         for (&shard, placement) in &topology.shards {
             let mut answers = by_shard.remove(&shard).unwrap_or_default();
@@ -220,6 +225,35 @@ impl Plan {
         self.shards.iter().any(ShardPlan::may_lose_records)
             || self.unplanned.iter().flat_map(|it| &it.silent).any(|node| banned.contains(node))
             || !self.lost_slices.is_empty()
+    }
+
+    /// What to give up of this plan's slices, by a plan that was made after its rewrites. A recovered shard first
+    /// looks for them on every surviving disk, and only what its leader then finds to be lost is given up.
+    pub fn proven_losses(&self, later: &Self) -> BTreeMap<ShardId, Vec<SliceRange>> {
+        let mut losses = later.lost_slices.clone();
+        losses.retain(|&shard, ranges| {
+            ranges.retain(|&range| self.names(shard, range));
+            !ranges.is_empty() && later.shards.iter().all(|it| it.shard != shard)
+        });
+        losses
+    }
+
+    /// Whether, by such a plan, some of this one's slices have been neither found nor given up.
+    pub fn is_salvaging(&self, later: &Self) -> bool {
+        self.shards.iter().any(|&ShardPlan { shard, source, .. }| {
+            let mut rest = later.uncopied.get(&(shard, source.node)).into_iter().flatten();
+            rest.any(|&range| self.names(shard, range))
+        })
+    }
+
+    fn names(&self, shard: ShardId, part: SliceRange) -> bool {
+        let mut ranges = self.lost_slices.get(&shard).into_iter().flatten();
+        ranges.any(|it| it.tag == part.tag && it.after <= part.after && part.through <= it.through)
+    }
+
+    /// The slices that it gives up at once, because running shards have proven them lost.
+    pub fn damage(&self) -> BTreeMap<ShardId, Vec<SliceRange>> {
+        self.proven_losses(self)
     }
 
     /// Lets the operator's clock decide if the nodes' are evenly divided. By a slow one, offsets could jump too little.

@@ -108,15 +108,18 @@ impl Members {
     ///
     /// A voter is a learner before it leaves. Its removal proves, even after a restart, that the end
     /// of its vote has committed, so nobody is left waiting for a replica that has been deleted.
+    /// A learner that `is_kept` stays, although it is not wanted.
     pub fn next_step(
         &self,
         wanted: &[NodeId],
         keeps_up: impl Fn(NodeId) -> bool,
+        is_kept: impl Fn(NodeId) -> bool,
     ) -> Option<Change> {
         let missing: Vec<_> = wanted.iter().filter(|node| !self.voters.contains(node)).collect();
+        let is_needless = |node: &&NodeId| !wanted.contains(node) && !is_kept(**node);
         if self.joint.is_some() {
             Some(Change::LeaveJoint)
-        } else if let Some(&learner) = self.learners.iter().find(|node| !wanted.contains(node)) {
+        } else if let Some(&learner) = self.learners.iter().find(is_needless) {
             Some(Change::RemoveLearner(learner))
         } else if let Some(&&node) = missing.iter().find(|node| !self.learners.contains(node)) {
             Some(Change::AddLearner(node))

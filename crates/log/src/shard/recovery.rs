@@ -12,22 +12,24 @@ impl ShardState {
     /// Makes the survivors the voters, and records `recovery`. The state is then as of its end.
     ///
     /// A node that is `leaving` the shard does not get back a vote that it has given up. The catalog may have
-    /// ended that move already, and the node deletes its replica as soon as it hears of that.
+    /// ended that move already, and the node deletes its replica as soon as it hears of that. It becomes a learner,
+    /// so that it can serve whatever only it has.
     pub fn recover(&mut self, recovery: Recovery, moves: LostMoves, leaving: &[NodeId]) {
         self.begin_term();
         self.make_up_for(moves);
         let (term, index) = (recovery.term, recovery.source.end.index + 1);
         self.lineage.push(TermStart { term, index, id: Some(recovery.source.incarnation as u32) });
-        let mut voters = Vec::from_iter(recovery.survivors().map(|it| it.node));
-        voters.retain(|node| {
-            *node == recovery.source.node
-                || !leaving.contains(node)
-                || self.members.voters.contains(node)
-        });
+        let (voters, learners): (Vec<_>, _) =
+            recovery.survivors().map(|it| it.node).partition(|node| {
+                *node == recovery.source.node
+                    || !leaving.contains(node)
+                    || self.members.voters.contains(node)
+            });
         self.members = Members {
             changes: self.members.changes + 1,
             generation: self.members.generation + 1,
             topology_version: self.members.topology_version,
+            learners,
             ..Members::new(&voters)
         };
         recovery.survivors().for_each(|it| self.disks.declare(it.node, it.disk));

@@ -197,15 +197,18 @@ fn a_trim_stops_at_the_lowest_hold_and_holds_only_rise() {
 fn a_dead_voter_is_removed_only_after_its_replacement_has_caught_up_and_votes() {
     let [a, b, dead, spare] = [1, 2, 3, 4].map(NodeId);
     let (mut members, wanted) = (Members::new(&[a, b, dead]), [a, b, spare]);
-    members = members.after(&members.next_step(&wanted, |_| false).unwrap(), 2).unwrap();
-    assert_eq!(members.next_step(&wanted, |_| false), None);
-    assert_eq!(members.next_step(&wanted, |node| node != spare), None);
+    members = members.after(&members.next_step(&wanted, |_| false, |_| false).unwrap(), 2).unwrap();
+    assert_eq!(members.next_step(&wanted, |_| false, |_| false), None);
+    assert_eq!(members.next_step(&wanted, |node| node != spare, |_| false), None);
     let enter = Change::EnterJoint(wanted.to_vec());
     for step in [enter, Change::LeaveJoint, Change::RemoveLearner(dead)] {
-        assert_eq!(members.next_step(&wanted, |_| true).as_ref(), Some(&step));
+        assert_eq!(members.next_step(&wanted, |_| true, |_| false).as_ref(), Some(&step));
         members = members.after(&step, 2).unwrap();
     }
-    assert_eq!((members.next_step(&wanted, |_| true), members.voters), (None, wanted.to_vec()));
+    assert_eq!(
+        (members.next_step(&wanted, |_| true, |_| false), members.voters),
+        (None, wanted.to_vec())
+    );
 }
 
 fn retire(spaces: std::ops::Range<u32>) -> Command<&'static [u8]> {

@@ -1,9 +1,9 @@
 //! What `tagline recover` does, a step at a time, so that anything can happen between two steps.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tagline_log::recovery::{Order, Plan, Progress, Recovery};
-use tagline_log::{Command, NodeId, ShardId};
+use tagline_log::{Command, NodeId, ShardId, SliceRange};
 
 use super::World;
 use crate::{RecordingClient, SharedHistory, ms};
@@ -67,8 +67,19 @@ impl World {
                 _ => return false,
             }
         }
-        let lost = plan.lost_slices.clone().into_iter();
-        self.call_shards(lost.map(|(shard, it)| (shard, Command::AcceptLoss(it))).collect())
+        let is_given_up = self.give_up(plan.damage());
+        let (mut later, deadline) = (plan.clone(), self.now + ms(30_000));
+        while plan.is_salvaging(&later) && self.now < deadline {
+            self.run_for(ms(100));
+            later = self.plan_recovery();
+            self.give_up(plan.proven_losses(&later));
+        }
+        is_given_up && !plan.is_salvaging(&later)
+    }
+
+    fn give_up(&mut self, losses: BTreeMap<ShardId, Vec<SliceRange>>) -> bool {
+        let calls = losses.into_iter().map(|(shard, it)| (shard, Command::AcceptLoss(it)));
+        self.call_shards(calls.collect())
     }
 
     fn call_shards(&mut self, calls: Vec<(ShardId, Command)>) -> bool {

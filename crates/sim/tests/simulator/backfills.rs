@@ -9,10 +9,10 @@ const LEADER: NodeId = NODES[0];
 const OTHER: NodeId = NODES[1];
 const THIRD: NodeId = NODES[2];
 const SPARE: NodeId = NODES[3];
-const BEGUN: &str = "following the leader, and copying old records meanwhile";
+pub const BEGUN: &str = "following the leader, and copying old records meanwhile";
 
 /// Saves 400 KB, which takes many pages.
-fn fill(stage: &mut Stage, writer: Writer, tags: u32) {
+pub fn fill(stage: &mut Stage, writer: Writer, tags: u32) {
     for index in (0..tags).cycle().take(400) {
         let slices = [(Tag::local(HOME, 100, index), 1, 1000)];
         let record = stage.client(writer.user).append(writer.instance, &slices);
@@ -25,7 +25,7 @@ fn slow_sources(stage: &mut Stage, delay_ms: u64) {
 }
 
 /// The third replica is lost, and a spare has begun to take its place. Its copy is slow.
-fn rebuilding(tags: u32) -> (Stage, Writer) {
+pub fn rebuilding(tags: u32) -> (Stage, Writer) {
     let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
     let writer = stage.writer(HOME);
     fill(&mut stage, writer, tags);
@@ -38,7 +38,7 @@ fn rebuilding(tags: u32) -> (Stage, Writer) {
 }
 
 /// The third replica has missed much, and is back. Its copy is slow.
-fn returning() -> (Stage, Writer) {
+pub fn returning() -> (Stage, Writer) {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
     stage.save(writer, ORDERS);

@@ -39,6 +39,7 @@ mod recoveries;
 mod restores;
 mod retention;
 mod returning;
+mod salvage;
 mod sample;
 mod slow_clusters;
 mod slow_majorities;

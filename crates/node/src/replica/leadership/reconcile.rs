@@ -208,7 +208,9 @@ impl Replica {
         let is_held_back = |node| is_copying(node) && !members.voters.contains(&node);
         let keeps_up =
             |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS && !is_held_back(node);
-        let change = match members.next_step(cx.wanted(self.shard), keeps_up) {
+        // A move cannot end while there is a learner, so that one keeps its replica.
+        let is_kept = |node| self.may_salvage_from(node, cx);
+        let change = match members.next_step(cx.wanted(self.shard), keeps_up, is_kept) {
             Some(Change::LeaveJoint)
                 if members.new_group().contains(&cx.me) && self.can_spare_old_voters(cx) =>
             {

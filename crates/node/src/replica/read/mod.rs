@@ -103,14 +103,20 @@ impl Replica {
         }
         // A new leader serves before it has caught up: its first commit may wait for this copy.
         let is_trusted = self.rejoin.is_cleared() && !self.has_diverged() && self.has_past();
-        let has_all = is_trusted && self.state.last_stamp >= through;
         // A store that has lost track may have lost its ballot too. It then has a new id.
         let is_named = self.logged_disks().upcoming.counts(cx.me, self.disk);
-        let is_short_for_good = self.state.last_stamp < through && self.is_left_out_by_recovery(cx);
-        if is_short_for_good && tags.len() == 1 {
-            return self.send(peer, Message::Lacks { id, through }, cx);
-        } else if !has_all || !is_named {
+        if !is_trusted || !is_named {
             return self.send(peer, Message::Copied { id, page: None }, cx);
+        }
+        // A replica that is behind serves what it has, since no other may have that.
+        let is_behind = self.state.last_stamp < through;
+        let through = through.min(self.state.last_stamp);
+        if is_behind && tags.iter().all(|&(_, after)| after >= through) {
+            let refusal = match backfill_bytes {
+                Some(_) => Message::Lacks { id, through: Stamp::ZERO },
+                None => Message::Copied { id, page: None },
+            };
+            return self.send(peer, refusal, cx);
         }
         let mut trims = Vec::new();
         for (tag, after) in &mut tags {

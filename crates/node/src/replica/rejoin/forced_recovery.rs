@@ -269,14 +269,18 @@ impl Replica {
         self.state.recoveries.last().is_none_or(|own| own.rank() < recovery.rank())
     }
 
-    /// Whether it survived a recovery while it was leaving the shard, and so gets no further entries.
-    pub(crate) fn is_left_out_by_recovery(&self, cx: &Context) -> bool {
-        let is_left_out = |recovery: &Recovery| {
-            self.lacks(recovery) && recovery.others.iter().any(|it| it.node == cx.me)
-        };
-        !cx.wanted(self.shard).contains(&cx.me)
-            && !self.copier.is_catching_up()
-            && cx.recoveries.of(self.shard).is_some_and(is_left_out)
+    /// Whether `node` is one that a recovery has banned, and has had no other disk since.
+    pub(crate) fn is_banned(&self, node: NodeId) -> bool {
+        let named = (node, self.state.disks.of(node));
+        self.state.recoveries.iter().any(|it| it.lost.contains(&named))
+    }
+
+    /// Whether `node` survived the last recovery, and so may have the only copy of slices that this replica lacks.
+    pub(crate) fn may_salvage_from(&self, node: NodeId, cx: &Context) -> bool {
+        let mut survivors = self.state.recoveries.last().into_iter().flat_map(Recovery::survivors);
+        survivors.any(|it| it.node == node && self.state.disks.of(node) == Some(it.disk))
+            && cx.placement(self.shard).holders().any(|it| it == node)
+            && !cx.store.is_whole(self.shard)
     }
 
     /// A state that cannot be read does not show which recoveries it has had, but its log's term does.

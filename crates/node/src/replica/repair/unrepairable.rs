@@ -110,10 +110,10 @@ impl Replica {
         self.copier.tell_of_lack(id, tags)
     }
 
-    /// The other members, and the nodes that the shard is moving to or from.
+    /// The other members, and the nodes that the shard is moving to or from, unless their disks are banned.
     pub(crate) fn possible_holders(&self, cx: &Context) -> Vec<NodeId> {
         let all = self.state.members.all().chain(cx.placement(self.shard).holders());
-        let mut others = Vec::from_iter(all.filter(|&node| node != cx.me));
+        let mut others = Vec::from_iter(all.filter(|&node| node != cx.me && !self.is_banned(node)));
         others.sort_unstable();
         others.dedup();
         others
@@ -182,20 +182,14 @@ impl Replica {
         let Operation::Command(Command::AcceptLoss(ranges)) = operation else { return false };
         let (lost, losses) = (self.lost_slices(cx), &self.state.losses);
         let is_repeat = |it: &SliceRange| losses.skip(it.tag, it.after) >= it.through;
-        // A recovery bans the disks that were silent, and those that were empty have only what this one has.
-        let is_only_survivor = self.state.recoveries.last().is_some_and(|it| {
-            (it.source.node, it.source.disk) == (cx.me, self.disk)
-                && it.others.iter().all(|other| other.end.index == 0)
-        });
-        let is_uncopied = |it: &SliceRange| {
-            is_only_survivor && self.is_backfilling() && cx.store.lacks(self.shard, *it)
-        };
-        !ranges.iter().all(|it| lost.binary_search(it).is_ok() || is_repeat(it) || is_uncopied(it))
+        !ranges.iter().all(|it| lost.binary_search(it).is_ok() || is_repeat(it))
     }
 
-    /// What is lost if no other replica of the shard survives.
+    /// The first of the ranges that a replica which follows first has yet to fill.
     pub(crate) fn uncopied_slices(&self, cx: &Context) -> Vec<SliceRange> {
-        let mut ranges = Vec::from_iter(self.backfill.rest());
+        let repairs = self.copier.wants.iter().filter(|it| it.damaged_after.is_some());
+        let repairs = repairs.filter(|_| self.is_backfilling()).map(MissingRange::rest);
+        let mut ranges = Vec::from_iter(self.backfill.rest().chain(repairs));
         ranges.retain(|it| it.through > cx.store.trimmed(self.shard, it.tag));
         ranges.sort_unstable();
         ranges.truncate(MOST_REPORTED);

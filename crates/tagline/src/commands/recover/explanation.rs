@@ -24,11 +24,13 @@ pub(super) fn as_text(findings: &Findings) -> String {
         let ranges =
             Vec::from_iter(ranges.iter().map(|it| format!("  {}", lost_range(it, findings))));
         let cause = match plan.shards.iter().any(|it| it.shard == *shard) {
-            true => "its only survivor had yet to copy these records",
-            false => "damage has taken these records from every replica",
+            true => {
+                "its only survivor with a log had yet to copy these records. Any that no surviving disk has"
+            }
+            false => "damage has taken these records from every replica. They",
         };
         paragraphs.push(format!(
-            "Shard {shard}: {cause}. They will be LOST, and \
+            "Shard {shard}: {cause} will be LOST, and \
              consumers will pass over them.\n{}",
             ranges.join("\n")
         ));

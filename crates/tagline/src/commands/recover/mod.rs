@@ -9,7 +9,7 @@ mod lost_guests;
 mod lost_moves;
 mod lost_survivors;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, Write};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -19,7 +19,7 @@ use tagline_log::protocol::{NodeQuery, Reply};
 use tagline_log::recovery::{
     KnownMoves, Order, Plan, PlanId, Progress, Recovery, ShardPlan, Survey,
 };
-use tagline_log::{Client, Command, NodeId, ShardId, Tag};
+use tagline_log::{Client, Command, NodeId, ShardId, SliceRange, Tag};
 use tagline_metadata::{Admin, Catalog};
 use tagline_security::ClusterArg;
 use tokio::time::{sleep, timeout};
@@ -253,10 +253,7 @@ async fn carry_out(client: &Client, plan: &Plan, patience: Duration) -> anyhow::
     };
     try_join_all(current.shards.iter().map(hold)).await?;
     try_join_all(current.rewrites().map(|step| take_step(client, step))).await?;
-    for (&shard, ranges) in &current.lost_slices {
-        client.call(shard, Command::AcceptLoss(ranges.clone())).await?;
-        line(format_args!("shard {shard} has given up {} ranges of lost records", ranges.len()))?;
-    }
+    give_up(client, current.damage()).await?;
     let await_leader = async |&ShardPlan { shard, .. }| {
         let elected = async {
             while client.with_patience(NODE_TIMEOUT).leader(shard).await.is_err() {
@@ -270,7 +267,36 @@ async fn carry_out(client: &Client, plan: &Plan, patience: Duration) -> anyhow::
             )
         })
     };
-    try_join_all(current.shards.iter().map(await_leader)).await.map(drop)
+    try_join_all(current.shards.iter().map(await_leader)).await?;
+    salvage(client, &current, patience).await
+}
+
+/// Gives up what the recovered shards had yet to copy, as their leaders find that no survivor has it.
+async fn salvage(client: &Client, plan: &Plan, patience: Duration) -> anyhow::Result<()> {
+    let (mut later, mut deadline) = (plan.clone(), Instant::now() + patience);
+    while plan.is_salvaging(&later) {
+        ensure!(Instant::now() < deadline, "old records are still being looked for. {RUN_AGAIN}");
+        sleep(PAUSE).await;
+        later = Plan::new(&survey(&client.with_patience(NODE_TIMEOUT).lingering()).await?.0);
+        let losses = plan.proven_losses(&later);
+        // A leader refuses if a node has come back meanwhile, and has yet to be asked.
+        if !losses.is_empty() && give_up(client, losses).await.is_ok() {
+            deadline = Instant::now() + patience;
+        }
+    }
+    Ok(())
+}
+
+async fn give_up(
+    client: &Client,
+    losses: BTreeMap<ShardId, Vec<SliceRange>>,
+) -> anyhow::Result<()> {
+    for (shard, ranges) in losses {
+        let count = ranges.len();
+        client.call(shard, Command::AcceptLoss(ranges)).await?;
+        line(format_args!("shard {shard} has given up {count} ranges of lost records"))?;
+    }
+    Ok(())
 }
 
 async fn take_step(client: &Client, (node, order): (NodeId, Order)) -> anyhow::Result<()> {

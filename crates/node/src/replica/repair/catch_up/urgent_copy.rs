@@ -7,6 +7,7 @@
 //! No record has fewer copies for it. The new ones are on a majority. The old ones are on the same
 //! disks as before, and the leader has checked that its own is one of those. A leader that is
 //! [copying them itself](crate::replica::repair::backfill) asks too, since a copy from it may never end.
+//! After a recovery it asks every survivor, since that may hold slices which it serves only once it has its snapshot.
 
 use tagline_log::NodeId;
 
@@ -22,10 +23,11 @@ impl Replica {
     pub(crate) fn tell_if_awaited(&self, follower: NodeId, cx: &mut Context) {
         let (Some(leadership), members) = (&self.leadership, &self.state.members) else { return };
         let answers = |node| node == cx.me || !self.is_out_of_reach(node, cx);
-        if members.voters.contains(&follower)
+        let is_needed = members.voters.contains(&follower)
             && members.is_quorum(answers)
-            && !members.is_quorum(|node| answers(node) && !leadership.steering.is_copying(node))
-            && (cx.store.is_whole(self.shard) || self.is_backfilling())
+            && !members.is_quorum(|node| answers(node) && !leadership.steering.is_copying(node));
+        if is_needed && cx.store.is_whole(self.shard)
+            || self.is_backfilling() && (is_needed || self.may_salvage_from(follower, cx))
         {
             self.send(follower, Message::Awaited(leadership.term), cx);
         }

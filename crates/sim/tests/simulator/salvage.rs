@@ -1,0 +1,126 @@
+//! A recovery from a replica that was still copying gives up only what no survivor has.
+
+use tagline_log::recovery::Plan;
+use tagline_log::{NodeId, Position, ReadSpec, Role};
+use tagline_sim::{Fate, Shape, Stop, ms};
+
+use crate::backfills::{BEGUN, fill, rebuilding, returning};
+use crate::harness::{HOME, NODES, ORDERS, Stage};
+
+const LEADER: NodeId = NODES[0];
+const OTHER: NodeId = NODES[1];
+const THIRD: NodeId = NODES[2];
+const SPARE: NodeId = NODES[3];
+
+fn slow_reads(stage: &mut Stage, delay_ms: u64) {
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(delay_ms)));
+}
+
+fn saved(stage: &Stage) -> Vec<Position> {
+    let history = stage.history.borrow();
+    let saved = history.records.iter().filter_map(|it| match it.fate {
+        Fate::Saved(position) => Some(position),
+        _ => None,
+    });
+    saved.collect()
+}
+
+/// Recovers without `lost`, and gives up whatever the command offers to. Gives the first plan, and what is left to read.
+fn recover_without(stage: &mut Stage, lost: &[NodeId]) -> (Plan, Vec<Position>) {
+    lost.iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    stage.heal();
+    slow_reads(stage, 0);
+    let plan = stage.recover();
+    for &node in lost {
+        stage.disk(node).wipe();
+        stage.start(node).unwrap();
+    }
+    stage.wait_for("a whole group", |it| {
+        let plan = it.plan_recovery();
+        assert!(plan.lost_slices.is_empty() || it.confirm(&plan));
+        it.operator.is_content(it)
+    });
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(5000));
+    (plan, stage.seen(read))
+}
+
+/// The third replica has given its vote to the spare, and has missed the last records. The operator is late to end the move.
+#[test]
+fn what_a_survivor_has_is_kept_although_it_was_leaving_the_shard() {
+    for restarts in [false, true] {
+        let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+        let writer = stage.writer(HOME);
+        stage.run_for(ms(100));
+        stage.isolate(OTHER);
+        fill(&mut stage, writer, 1);
+        let early = saved(&stage);
+        slow_reads(&mut stage, 300);
+        stage.heal();
+        stage.begin_move(&[LEADER, OTHER, SPARE]);
+        stage.nodes().for_each(|node| stage.offer_topology(node));
+        stage.step_until(|it| it.role(SPARE) != Role::Returning);
+        stage.isolate(OTHER);
+        slow_reads(&mut stage, 0);
+        stage.step_until(|it| {
+            let leader = it.replica(LEADER, HOME).unwrap();
+            !leader.voters.contains(&THIRD) && leader.learners.is_empty()
+        });
+        stage.append(writer, ORDERS);
+        stage.run_for(ms(200));
+        assert_eq!(saved(&stage).len(), early.len() + 1);
+
+        slow_reads(&mut stage, 300);
+        stage.heal();
+        stage.step_until(|it| it.replica(OTHER, HOME).unwrap().uncopied > 0);
+        stage.run_for(ms(200));
+        stage.kill(writer.user);
+        if restarts {
+            stage.stop(THIRD, Stop::PowerCut);
+            [LEADER, SPARE].into_iter().for_each(|node| stage.isolate(node));
+            stage.start(THIRD).unwrap();
+        }
+        let (plan, kept) = recover_without(&mut stage, &[LEADER, SPARE]);
+        assert_eq!(plan.shards[0].source.node, OTHER);
+        assert!(kept.starts_with(&early), "{} of {} are left", kept.len(), early.len());
+    }
+}
+
+/// Its log is empty, since it copies before it accepts its snapshot.
+#[test]
+fn what_a_survivor_has_copied_is_kept_although_it_has_no_log() {
+    let (mut stage, writer) = returning();
+    stage.kill(writer.user);
+    stage.restart(OTHER, |disk| disk.wipe());
+    stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 1);
+    stage.isolate(THIRD);
+    slow_reads(&mut stage, 5);
+    stage.step_until(|it| it.node(OTHER).unwrap().status().written_bytes > 250_000);
+    assert_eq!(
+        (stage.coverage().count(BEGUN), stage.replica(OTHER, HOME).unwrap().applied),
+        (1, 0)
+    );
+    let (plan, kept) = recover_without(&mut stage, &[LEADER]);
+    assert_eq!(plan.shards[0].source.node, THIRD);
+    assert!(kept.len() > 100, "{} are left", kept.len());
+}
+
+/// Its store is told only now and then how far the copy has come.
+#[test]
+fn a_lone_survivor_keeps_what_it_had_copied_just_before_a_power_cut() {
+    let (mut stage, writer) = rebuilding(1);
+    stage.kill(writer.user);
+    slow_reads(&mut stage, 0);
+    stage.step_until(|it| it.node(SPARE).unwrap().status().written_bytes > 100_000);
+    [LEADER, OTHER].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.restart(SPARE, |_| {});
+    stage.run_for(ms(3000));
+    let plan = stage.plan_recovery();
+    assert!(stage.confirm(&plan));
+
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(5000));
+    let named = plan.lost_slices[&HOME][0];
+    assert!(stage.seen(read).iter().any(|it| it.stamp > named.after), "{named:?} is gone whole");
+    assert_eq!(stage.replica(SPARE, HOME).unwrap().damaged, 0, "one run gave up the rest");
+}
