@@ -48,8 +48,12 @@ pub struct CatchUpThrottle {
     last_page_tick: Option<u64>,
     copying_until: u64,
     has_new_page: bool,
-    /// For how many periods the rate has risen, unless it has never fallen.
-    calm_periods: Option<u64>,
+    /// The rate that the last strain has shown to be about the most, if any has. Below it the rate rises quickly.
+    known_bytes_per_second: Option<u64>,
+    /// For how many periods the rate has risen beyond that.
+    calm_periods: u64,
+    /// Whether the rate's last change was a fall.
+    is_falling: bool,
     first_bytes_per_second: Option<u64>,
     bytes_per_second: u64,
     growth_bytes: u64,
@@ -116,14 +120,14 @@ impl CatchUpThrottle {
 
     /// Must be called at every tick, with the number of ticks so far and the greatest rate in bytes.
     pub fn handle_tick(&mut self, ticks: u64, most_per_second: u64) {
+        let first = self.first_bytes_per_second.unwrap_or(most_per_second / FIRST_DIVISOR);
         if ticks >= self.copying_until && self.may_ask() {
-            self.bytes_per_second =
-                self.first_bytes_per_second.unwrap_or(most_per_second / FIRST_DIVISOR);
-            (self.growth_bytes, self.calm_periods) = (0, None);
+            self.bytes_per_second = first;
+            (self.growth_bytes, self.known_bytes_per_second, self.is_falling) = (0, None, false);
         }
         if ticks.is_multiple_of(PERIOD_TICKS) {
             self.judge_latency(ticks);
-            self.adjust_rate();
+            self.adjust_rate(most_per_second / FIRST_DIVISOR);
         }
         let least = (most_per_second / LEAST_DIVISOR).max(RISE_PARTS);
         self.bytes_per_second = self.bytes_per_second.max(least).min(most_per_second);
@@ -140,21 +144,31 @@ impl CatchUpThrottle {
         self.is_strained = verdict == Some(true);
     }
 
-    fn adjust_rate(&mut self) {
+    /// A strain at no more than `slight_per_second` says nothing of what is spare.
+    fn adjust_rate(&mut self, slight_per_second: u64) {
         let is_source_strained = std::mem::take(&mut self.is_source_strained);
         // Paying off a large page counts too, or the larger the slices, the slower the rate would rise.
         if !std::mem::take(&mut self.has_new_page) && self.may_ask() {
             return;
         }
         let rate = &mut self.bytes_per_second;
-        if self.is_strained || is_source_strained {
-            if self.calm_periods.replace(0).is_none() {
-                tracing::info!(bytes_per_second = *rate, "copying slows down, since commits have");
+        let is_strained = self.is_strained || is_source_strained;
+        let was_falling = std::mem::replace(&mut self.is_falling, is_strained);
+        if is_strained {
+            // However long a strain lasts, it counts once. It may be a stalled disk's.
+            if !was_falling && *rate > 2 * slight_per_second {
+                self.calm_periods = 0;
+                if self.known_bytes_per_second.replace(*rate * 2 / 3).is_none() {
+                    tracing::info!(
+                        bytes_per_second = *rate,
+                        "copying slows down, since commits have"
+                    );
+                }
             }
             *rate = *rate * 2 / 3;
-        } else if let Some(periods) = &mut self.calm_periods {
-            *periods += 1;
-            *rate += (*rate * *periods / RISE_PARTS).min(*rate / 5);
+        } else if self.known_bytes_per_second.is_some_and(|known| *rate + *rate / 5 > known) {
+            self.calm_periods += 1;
+            *rate += (*rate * self.calm_periods / RISE_PARTS).min(*rate / 5);
         } else {
             *rate += *rate / 5;
         }

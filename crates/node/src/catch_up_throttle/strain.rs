@@ -6,9 +6,8 @@ use std::time::Duration;
 const SLACK: Duration = Duration::from_micros(200);
 /// What is taken for usual until there has been a period with live writes and without copies.
 const ASSUMED_LATENCY: Duration = Duration::from_millis(10);
-/// Each period counts for one part in so many of the usual latency, and of the recent one.
+/// Each period counts for one part in so many of the usual latency.
 const USUAL_PERIODS: u32 = 8;
-const RECENT_PERIODS: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Strain {
@@ -17,7 +16,8 @@ pub(super) struct Strain {
     count: u32,
     /// The mean of the periods without copies, and by how much they differ from it.
     usual: Option<(Duration, Duration)>,
-    recent: Duration,
+    /// Whether the last period with writes took too long.
+    was_high: bool,
 }
 
 fn blend(mean: Duration, value: Duration, parts: u32) -> Duration {
@@ -34,14 +34,15 @@ impl Strain {
         let mean = std::mem::take(&mut self.sum).checked_div(std::mem::take(&mut self.count))?;
         let (usual, spread) = self.usual.unwrap_or((ASSUMED_LATENCY, Duration::ZERO));
         let limit = usual + usual / 10 + spread + SLACK;
-        // One stall, such as an election, must neither pass for usual nor be remembered for long.
+        // One stall, such as an election, must not pass for usual.
         let mean = mean.min(2 * limit);
-        self.recent = blend(self.recent, mean, RECENT_PERIODS);
+        // The queue behind a copy lasts. A single slow period is a sync's or a checkpoint's.
+        let is_lasting = std::mem::replace(&mut self.was_high, mean > limit) && mean > limit;
         if was_alone {
             let spread = blend(spread, mean.abs_diff(usual), USUAL_PERIODS);
             let next = self.usual.map(|_| (blend(usual, mean, USUAL_PERIODS), spread));
             self.usual = next.or(Some((mean, mean / 4)));
         }
-        Some(!was_alone && mean.min(self.recent) > limit)
+        Some(!was_alone && is_lasting)
     }
 }

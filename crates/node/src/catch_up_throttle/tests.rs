@@ -14,11 +14,13 @@ struct Bottleneck {
     latencies: [Duration; 2],
     /// By how much a shard grows each second, if its copy must outrun that.
     growth_mb: u64,
+    /// Whether a commit at this tick takes 30 times as long, whatever the copy does.
+    is_stalled: fn(u64) -> bool,
 }
 
 impl Bottleneck {
     fn new(total_mb: u64, spare_mb: u64, latency: Duration) -> Self {
-        Self { total_mb, spare_mb, latencies: [latency; 2], growth_mb: 0 }
+        Self { total_mb, spare_mb, latencies: [latency; 2], growth_mb: 0, is_stalled: |_| false }
     }
 
     /// Copies for 40 s. Gives the megabytes a second of the last 20, and the latency of each tick in ascending order.
@@ -39,6 +41,7 @@ impl Bottleneck {
             }
             queued = queued.saturating_sub(self.spare_mb * MB / 100);
             let own = self.latencies[usize::from(is_copying)].mul_f64(rng.random_range(0.5..1.5));
+            let own = if (self.is_stalled)(tick) { 30 * own } else { own };
             let latency =
                 own + Duration::from_secs_f64(queued as f64 / (self.total_mb * MB) as f64);
             throttle.note_commit(latency);
@@ -72,6 +75,20 @@ fn a_copy_is_not_starved_for_a_delay_that_is_not_its_own() {
     let slower = Bottleneck { latencies: [5 * MS, 15 * MS], ..Bottleneck::new(400, 150, MS) };
     let (rate_mb, _) = slower.copy();
     assert!(rate_mb > 50.0, "{rate_mb} MB/s");
+}
+
+#[test]
+fn a_copy_is_not_starved_by_a_slow_sync_each_second() {
+    let is_stalled = |tick| tick % 93 == 0;
+    let (rate_mb, _) = Bottleneck { is_stalled, ..Bottleneck::new(400, 150, 5 * MS) }.copy();
+    assert!(rate_mb > 75.0, "{rate_mb} MB/s");
+}
+
+#[test]
+fn a_copy_soon_regains_its_rate_after_a_disk_has_stalled() {
+    let is_stalled = |tick| (2800..3000).contains(&tick);
+    let (rate_mb, _) = Bottleneck { is_stalled, ..Bottleneck::new(400, 150, 5 * MS) }.copy();
+    assert!(rate_mb > 75.0, "{rate_mb} MB/s");
 }
 
 #[test]
