@@ -40,8 +40,10 @@ pub struct NodeStatus {
 
 impl NodeStatus {
     /// Its disk, if all of its shards have enrolled it. Until then it may stand in for another.
+    /// A replica that has yet to hear its peers knows only its own log, which names even a superseded disk.
     pub fn enrolled_disk(&self) -> Option<DiskId> {
-        self.replicas.iter().all(|it| it.is_enrolled).then_some(self.disk)
+        let is_confirmed = |it: &ReplicaStatus| it.is_enrolled && it.role != Role::Returning;
+        self.replicas.iter().all(is_confirmed).then_some(self.disk)
     }
 }
 

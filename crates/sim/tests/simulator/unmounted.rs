@@ -83,3 +83,23 @@ fn two_empty_folders_do_not_found_a_new_shard_one_after_the_other() {
     }
     stage.finish();
 }
+
+/// The catalog would list that disk, and a new shard would be founded on it.
+#[test]
+fn a_node_that_starts_on_a_superseded_disk_never_reports_it_as_enrolled() {
+    let (mut stage, node) = (Stage::group(3), NODES[2]);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(100));
+    let superseded = stage.disk(node).snapshot();
+    stage.restart(node, |disk| disk.wipe());
+    stage.wait_for("its new disk", |it| it.role(node) == Role::Follower);
+
+    stage.isolate(node);
+    stage.restart(node, |disk| disk.restore(&superseded));
+    for _ in 0..10 {
+        assert_eq!(stage.node(node).unwrap().status().enrolled_disk(), None);
+        stage.run_for(ms(100));
+    }
+    stage.finish();
+}
