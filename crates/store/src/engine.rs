@@ -317,9 +317,11 @@ impl Store {
         self.folder.space(self.unwritten_bytes() + self.cuts.manifest_bytes + bytes, &self.config)
     }
 
-    /// Whether a copy of another shard may grow by so many `bytes`, and still leave some room for producers.
+    /// Whether a copy of another shard may grow by so many `bytes`, and stop well before room [is running out](Self::is_running_out).
     pub fn has_room_for_new_replicas(&self, bytes: u64) -> bool {
-        let kept_bytes = self.config.low_space_bytes / 2 * 3 + self.unwritten_bytes() + bytes;
+        let margin_bytes = self.folder.margin_bytes(&self.config) / 4 * 3;
+        let kept_bytes =
+            self.config.low_space_bytes + margin_bytes + self.unwritten_bytes() + bytes;
         !self.is_stuck() && self.folder.free_bytes(&self.config) >= kept_bytes
     }
 

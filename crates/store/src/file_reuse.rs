@@ -109,7 +109,7 @@ impl FilePool {
         self.free_bytes(config) < config.low_space_bytes + self.margin_bytes(config) / 2
     }
 
-    fn margin_bytes(&self, config: &StoreConfig) -> u64 {
+    pub fn margin_bytes(&self, config: &StoreConfig) -> u64 {
         config.low_space_bytes.max((self.used_bytes - self.spare_bytes) / 8)
     }
 

@@ -87,6 +87,19 @@ fn a_store_with_room_to_spare_lets_slices_die_where_they_are_and_one_without_mov
     assert!(rewritten_bytes(Some(20 << 20)) > 4 << 20);
 }
 
+/// A job may give up state once room is running out, which healing must not bring about.
+#[test]
+fn a_new_replica_is_refused_room_before_that_runs_out() {
+    for low_space_bytes in [1 << 20, 4 << 20] {
+        let config = StoreConfig { max_disk_bytes: Some(40 << 20), low_space_bytes, ..brisk() };
+        let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), config);
+        while rig.store.has_room_for_new_replicas(0) {
+            rig.write(&[(tag(0), 50_000)]);
+        }
+        assert!(!rig.store.is_running_out(), "{:?}", rig.store.usage());
+    }
+}
+
 #[test]
 fn rewriting_waits_while_syncs_are_slow() {
     let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), brisk());
