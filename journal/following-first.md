@@ -42,7 +42,7 @@ The first version let every long copy follow first. Twenty of the simulator's 48
 - **A recovery from a replica that was still copying never ended.** An emptied node that was leaving the shard never said that it lacked the records, so their loss could not be proven. A leader that lacked them itself never told a copier to stop waiting for them.
   And `accept-losses` did not cover a loss at the start of a partition. All three faults were older, and had been out of the simulator's reach, whose operator never gave records up. It now does so as the command does.
 
-Such a recovery also took two runs of the command, where `recovery-from-a-half-copied-replica-leaves-holes` demands one. So a plan now gives up what a lone survivor had yet to copy.
+Such a recovery also took two runs of the command, where `recovery-from-a-half-copied-replica-leaves-holes` demands one. So a plan now names what a lone survivor had yet to copy. Giving that up unsearched [lost records](bugs/recovery-gives-up-what-a-survivor-has.md).
 
 ## What was measured
 
@@ -52,12 +52,34 @@ The median was already 14 to 15 ms in the first two seconds, while the copy was 
 In `replica-never-catches-up`, the replica was in sync after 4 s, with one snapshot.
 Against a model of a bottleneck with 3, 50 or 150 MB/s to spare, the throttle takes over half of that, and keeps the median within 1.2 times (`node/src/catch_up_throttle/tests.rs`). The parts were not measured apart.
 
+## An old disk does not vote
+
+A voter on an old copy of its own disk looks like one that has only missed much. It followed first, was then as good as any voter in an election, and could win one, all before it had the old records.
+
+| | verdict |
+| --- | --- |
+| Every voter copies first after a restart | The commonest long copy would again hold up commits, and take its floor from the live load. A restart in mid-backfill would still have voted. |
+| **A replica that has not been whole since its node started abstains while it copies** | Chosen (`node/src/replica/leadership/abstention.rs`). It votes after 400 ms without a leader, and campaigns after 800 ms. |
+
+The cost is one more round of an election, if the leader of three dies during such a copy. With one wait for both, the copier won the election itself, and had to hand over again.
+
+## Where the throttle starved a copy
+
+Two of some thousand seeds of `grace` and `growth` had not finished a backfill 30 s after their faults. On 48 machines, 20 of 96 replicas were still copying after 100 s of an idle cluster, at under 10 MB/s each.
+Printing each verdict showed that periods were "too slow" as often in the rests, when nothing was copied, as in between. One slow sync was enough, since it counted twice the limit in a mean of three periods.
+Each such alarm cost a third of the rate, which took 18 periods to regain. So any noise in more than one period of twenty took the rate to its floor, and the climb from there took ten seconds.
+
+Now only two slow periods in a row are a strain, since a queue lasts and a spike does not. A run of strained periods counts once, and afterwards the rate rises by a fifth in each period until it nears two thirds of what it was.
+A strain at a rate that is too slight to matter sets no such bound. In the model with 150 MB/s to spare, one slow sync a second used to leave 0.7 MB/s, and a stall of two seconds left 48 MB/s for the next twenty. Both now leave over 75.
+
+A backfill is not paced at all while most voters are lacking or out of reach, or the shard has had no leader for a second. The next failure would then lose records, which outweighs latency.
+
+A newcomer used to copy until 1.5 times the reserve was left. On a large disk that is well past the point at which a job is told that room is running out, and gives up state. It now stops before that point.
+
 ## What is left
 
 - If every whole replica is lost while a voter is copying, a recovery has its new entries and a hole, where it used to have an older state without one. Less is lost, but a job whose changelog has the hole cannot go on.
 - A plan warns of older records whenever the best log's replica is copying, even if another survivor has them.
-- A survivor that was leaving the shard gets no entries after a recovery. It serves only ranges that end within its state, and says that it lacks the others, although it may have their beginnings.
-  Before it said so, their loss could not be proven, which seed 16 of `cluster-recovery` showed.
 - At first a voter with an empty or old disk followed first too. It then took part in elections before it had the old records, and a node must catch up before it votes. So it copies first, as before.
   Making it a learner for that time would cure its race, and was not built. A voter that only lags keeps its vote, as it always did in Raft.
 - Such voters, halted replicas, and clusters in format 21, still race. The window and the floor stay for them.

@@ -250,6 +250,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [When the rest of a stored batch no longer fitted in one, librdkafka's new epoch stored it twice](new-epoch-cuts-a-stored-batch.md)
 - [When librdkafka took a new epoch, its unanswered batches for other partitions were stored twice](new-epoch-doubles-a-retry.md)
 - [A partition that a rescale added was born ended](new-partition-is-born-ended.md)
+- [A new shard could be founded on a superseded disk](new-shard-on-a-superseded-disk.md)
 - [A node that was off while all its peers were replaced ran on alone](node-outlives-all-its-peers.md)
 - [While a node was down, commands put a shard's majority on one rack](node-that-is-down-lets-a-rack-get-a-majority.md)
 - [One disk from a history that a restore had undone replaced everything written since](old-disk-from-before-a-restore.md)
@@ -313,6 +314,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A recovery beside a silent shard hid its tasks' output](recovery-beside-a-silent-shard-hides-its-tasks-output.md)
 - [A recovery forgot newer nodes and their shard](recovery-forgets-newer-nodes-and-their-shard.md)
 - [A recovery from a half-copied replica left holes](recovery-from-a-half-copied-replica-leaves-holes.md)
+- [A recovery gave up records that a survivor had](recovery-gives-up-what-a-survivor-has.md)
 - [A recovery hid a moved task's output](recovery-hides-a-moved-tasks-output.md)
 - [A recovery lost a compacted partition's old keys](recovery-loses-a-compacted-partitions-old-keys.md)
 - [A recovery that lost a move left the partition broken](recovery-loses-a-move.md)

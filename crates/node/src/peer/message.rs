@@ -141,6 +141,8 @@ pub(crate) enum Message {
     Enrol(EnrolmentRequest),
     /// From a candidate whose log, which ends here, names another disk than the one that has voted.
     Superseded(LogEnd),
+    /// From a leader, to a follower with a backfill: too few whole copies are left to spare the live load. Since format 22.
+    Hurry,
 }
 
 impl PeerMessage {
@@ -154,6 +156,7 @@ impl PeerMessage {
                 other,
                 Message::Wake
                     | Message::Deferring
+                    | Message::Hurry
                     | Message::HasSnapshot(_)
                     | Message::Digest { .. }
                     | Message::Conflict

@@ -1,6 +1,7 @@
 //! A replica that lacks much follows its leader at once, and counts only when it has copied the old records.
 
 use tagline_log::{NodeId, Position, ReadSpec, Role, Tag};
+use tagline_node::Tuning;
 use tagline_sim::{Shape, Stop, ms};
 
 use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
@@ -225,4 +226,79 @@ fn a_recovery_from_a_newcomer_alone_warns_of_the_old_records_and_keeps_the_new()
         operator.tend(it);
         operator.is_content(it)
     });
+}
+
+/// Node 3 is back on a disk from before the records, and is copying them while it follows.
+fn rolled_back(replicas: u32) -> (Stage, Writer) {
+    let mut stage = Stage::group(replicas);
+    let writer = stage.writer(HOME);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(100));
+    let old = stage.disk(THIRD).snapshot();
+    fill(&mut stage, writer, 1);
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(300)));
+    stage.restart(THIRD, |disk| disk.restore(&old));
+    stage.wait_for("it to follow", |it| {
+        it.save(writer, ORDERS);
+        it.run_for(ms(100));
+        it.coverage().count(BEGUN) > 0
+    });
+    stage.run_for(ms(200));
+    (stage, writer)
+}
+
+/// The second replica pauses as the leader dies, so the first majority that could form has the old disk in it.
+#[test]
+fn a_voter_on_an_old_disk_stays_out_of_an_election_that_the_others_can_hold() {
+    let (mut stage, writer) = rolled_back(5);
+    stage.pause(OTHER);
+    stage.stop(LEADER, Stop::Kill);
+    stage.run_for(ms(350));
+    assert_eq!(stage.leader(HOME), None, "it has voted before it had the old records");
+    stage.resume(OTHER);
+    stage.save(writer, ORDERS);
+    assert_eq!(stage.role(THIRD), Role::CatchingUp);
+    stage.start(LEADER).unwrap();
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(0)));
+    stage.finish();
+}
+
+#[test]
+fn a_voter_on_an_old_disk_votes_if_no_leader_can_be_elected_without_it() {
+    let (mut stage, writer) = rolled_back(3);
+    stage.stop(LEADER, Stop::PowerCut);
+    let lost_at = stage.now();
+    stage.save(writer, ORDERS);
+    let waited = stage.now() - lost_at;
+    assert!(waited < ms(2000), "a commit took {waited:?}");
+    assert_eq!(stage.role(THIRD), Role::CatchingUp);
+    stage.start(LEADER).unwrap();
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(0)));
+    stage.finish();
+}
+
+/// The throttle allows 2,000 bytes a second.
+#[test]
+fn a_copy_is_not_paced_once_a_single_whole_replica_is_left() {
+    // Without the second replica, the shard commits only if the one that copies is a voter.
+    for copier in [THIRD, SPARE] {
+        let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+        stage.retune(Tuning { replay_bytes_per_second: 2000, ..Tuning::tiny() });
+        let writer = stage.writer(HOME);
+        stage.run_for(ms(3000));
+        stage.isolate(THIRD);
+        fill(&mut stage, writer, 1);
+        if copier == SPARE {
+            stage.destroy(THIRD);
+        }
+        stage.heal();
+        stage.wait_for("it to follow", |it| it.coverage().count(BEGUN) > 0);
+        stage.run_for(ms(5000));
+        assert_eq!(stage.role(copier), Role::CatchingUp);
+        stage.isolate(OTHER);
+        stage.run_for(ms(10_000));
+        assert_eq!(stage.replica(copier, HOME).unwrap().uncopied, 0, "node {copier}");
+        stage.retune(Tuning::tiny());
+        stage.finish();
+    }
 }

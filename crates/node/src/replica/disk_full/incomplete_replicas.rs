@@ -31,10 +31,6 @@ impl IncompleteReplicas {
         self.whole.insert(peer, (changes, cx.ticks));
     }
 
-    pub fn handle_deferring(&mut self, peer: NodeId, cx: &Context) {
-        self.deferring.insert(peer, cx.ticks);
-    }
-
     /// The peer has restarted, perhaps on a disk that has less.
     pub fn forget(&mut self, peer: NodeId) {
         self.whole.remove(&peer);
@@ -82,10 +78,29 @@ impl Replica {
     }
 
     /// Whether its disk has every slice that its state retains.
-    fn is_whole(&self, cx: &Context) -> bool {
+    pub(crate) fn is_whole(&self, cx: &Context) -> bool {
         self.is_caught_up()
             && self.applied.index <= self.raft.raft.raft_log.persisted
             && cx.store.is_whole(self.shard)
+    }
+
+    /// Tells a follower that copies to hurry, if most of the voters are copying too or are out of reach.
+    pub(crate) fn handle_deferring(&mut self, follower: NodeId, cx: &mut Context) {
+        self.wholeness.deferring.insert(follower, cx.ticks);
+        let Some(leadership) = self.leadership.as_ref().filter(|_| self.state.format >= 22) else {
+            return;
+        };
+        let has_copy = |node| match node == cx.me {
+            true => !self.has_deferred_copy(),
+            false => {
+                !self.is_out_of_reach(node, cx)
+                    && !self.wholeness.is_deferring(node, cx)
+                    && !leadership.steering.is_copying(node)
+            }
+        };
+        if !self.state.members.is_quorum(has_copy) {
+            self.send(follower, Message::Hurry, cx);
+        }
     }
 
     /// Whether most of the new voters have all that was committed before the group became joint.

@@ -85,7 +85,7 @@ impl Replica {
             // Raft refuses a shorter log itself, and its refusal says what has committed, which may
             // be a change of members that the candidate needs to know of.
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-                is_backable || end < self.log_end()
+                is_backable && !self.abstains() || end < self.log_end()
             }
             MessageType::MsgRequestPreVoteResponse => message.reject || message.term == term + 1,
             // A transfer target that must sit out the next term ends this one, or it could never take over.
@@ -146,6 +146,7 @@ impl Replica {
         let leader = self.leader();
         let silence_ticks = leader.map(|leader| self.silence_ticks(leader, cx));
         self.elections.timeout.handle_tick(self.raft.raft.term, silence_ticks);
+        self.tick_abstention(cx);
         self.count_down(cx);
         if let (Some(leader), None) = (leader, self.leader()) {
             self.elections.timeout.give_up(leader);
@@ -189,7 +190,7 @@ impl Replica {
         }
         (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);
         self.elections.campaign_ticks = draw_timeout(cx);
-        if self.may_campaign() && self.may_lead(cx) {
+        if self.may_campaign() && self.may_lead(cx) && !self.leaves_lead_to_others() {
             self.rise_to(self.rejoin.abstain_through());
             match self.halted {
                 None => self.raft.campaign().expect("campaigning cannot fail"),

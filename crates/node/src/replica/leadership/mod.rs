@@ -1,5 +1,6 @@
 //! Elections, changes of membership, and which replica leads.
 
+mod abstention;
 pub(crate) mod election;
 mod election_timeout;
 mod membership;
@@ -9,6 +10,7 @@ mod stalled_quorum;
 
 use tagline_log::NodeId;
 
+use self::abstention::Abstention;
 use self::election_timeout::ElectionTimeout;
 use self::quiescence::Quiescence;
 use crate::context::Context;
@@ -19,14 +21,21 @@ pub(crate) struct Elections {
     campaign_ticks: usize,
     timeout: ElectionTimeout,
     quiescence: Quiescence,
+    abstention: Abstention,
     /// The term in which it was handed the lead, until it is known whether it won that election.
     offered_term: Option<u64>,
 }
 
 impl Elections {
     pub fn new(cx: &mut Context) -> Self {
-        let (timeout, quiescence, offered_term) = Default::default();
-        Self { campaign_ticks: election::draw_timeout(cx), timeout, quiescence, offered_term }
+        let (timeout, quiescence, abstention, offered_term) = Default::default();
+        Self {
+            campaign_ticks: election::draw_timeout(cx),
+            timeout,
+            quiescence,
+            abstention,
+            offered_term,
+        }
     }
 
     pub fn note_restart(&mut self, peer: NodeId, me: NodeId) {

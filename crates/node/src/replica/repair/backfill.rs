@@ -2,7 +2,8 @@
 //!
 //! A replica that lacks much accepts a snapshot at once. In the write before it, the store notes each tag's missing
 //! range as a gap, which is never served and outlasts a restart. What is left to copy then only shrinks, so the copy
-//! races nothing, and takes only what the node's [throttle](crate::catch_up_throttle) finds to be spare.
+//! races nothing, and takes only what the node's [throttle](crate::catch_up_throttle) finds to be spare,
+//! unless fewer than a majority of the voters are whole and in reach.
 //! Until it ends, the replica sends readers elsewhere, and its leader [does not count it](super::copying_followers).
 //!
 //! The gaps are copied in [batches](Batch), one page at a time, each as large as the throttle allows. A gap
@@ -29,6 +30,10 @@ const PAGE_DIVISOR: usize = 64;
 const PAGE_FACTOR: usize = 8;
 /// How often the store is told how far a batch has come.
 const NOTE_TICKS: u64 = 100;
+/// For how long a leader's word holds that the copy must hurry.
+const HURRY_TICKS: u64 = 100;
+/// It hurries too once the shard has had no leader for this long, since most of its voters may be gone.
+const LEADERLESS_TICKS: u64 = 100;
 
 /// The gaps that a replica has yet to fill. Each is in the store too, which trims may have narrowed.
 pub(crate) struct Backfill {
@@ -46,6 +51,8 @@ pub(crate) struct Backfill {
     imported: [WriteSeq; 2],
     /// What a voter may still copy without pacing.
     unpaced_bytes: usize,
+    /// Until this tick nothing is paced, since most of the shard's whole copies are gone.
+    hurries_until_tick: u64,
     /// Whether some of the gaps may be of a snapshot that was never installed.
     may_have_unclaimed: bool,
 }
@@ -69,6 +76,7 @@ impl Backfill {
             is_pausing: false,
             imported: Default::default(),
             unpaced_bytes: 0,
+            hurries_until_tick: 0,
             may_have_unclaimed: false,
         }
     }
@@ -89,6 +97,10 @@ impl Backfill {
 
     pub fn tags(&self) -> impl Iterator<Item = Tag> {
         self.rest().map(|gap| gap.tag)
+    }
+
+    pub fn hurry(&mut self, tick: u64) {
+        self.hurries_until_tick = tick + HURRY_TICKS;
     }
 
     pub fn awaits(&self, id: u64) -> bool {
@@ -135,8 +147,12 @@ impl Replica {
     }
 
     /// A leader's readers may have nowhere else to go.
-    pub(super) fn is_backfill_paced(&self) -> bool {
-        self.is_backfilling() && self.leadership.is_none() && self.backfill.unpaced_bytes == 0
+    pub(super) fn is_backfill_paced(&self, cx: &Context) -> bool {
+        self.is_backfilling()
+            && self.leadership.is_none()
+            && self.backfill.unpaced_bytes == 0
+            && cx.ticks >= self.backfill.hurries_until_tick
+            && self.leaderless_ticks() < LEADERLESS_TICKS
     }
 
     /// A learner takes no entries while it has no room for the rest of its copy, as its node must go on serving producers.
@@ -215,7 +231,7 @@ impl Replica {
             || backfill.imported[0] > cx.store.synced()
             || self.copier.is_catching_up()
             || self.has_diverged()
-            || self.is_backfill_paced() && !cx.copy_pacer.may_ask_at(cx.wall_ns())
+            || self.is_backfill_paced(cx) && !cx.copy_pacer.may_ask_at(cx.wall_ns())
             || self.is_copy_out_of_room(cx)
         {
             return;
@@ -227,7 +243,7 @@ impl Replica {
         peers.sort_by_key(|&it| (!voters.contains(&it), is_leaving(it), Some(it) == self.leader()));
         let Some(tags) = self.next_backfill_tags(&peers, cx) else { return };
 
-        let (usual, is_paced) = (cx.tuning.page_bytes, self.is_backfill_paced());
+        let (usual, is_paced) = (cx.tuning.page_bytes, self.is_backfill_paced(cx));
         let allowed_bytes = is_paced
             .then(|| cx.copy_pacer.allow_page(usual.div_ceil(PAGE_DIVISOR), usual * PAGE_FACTOR));
         let page_bytes = Some(allowed_bytes.unwrap_or(usual) as u32);

@@ -314,7 +314,7 @@ impl Replica {
             self.copier.window = CopyWindow::default();
             return;
         }
-        let is_backfilling = self.is_backfill_paced();
+        let is_backfilling = self.is_backfill_paced(cx);
         let copier = &mut self.copier;
         if let (Some(halted), Some(offer)) = (&mut self.halted, &copier.offer) {
             let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
@@ -391,7 +391,7 @@ impl Replica {
         let (copier, is_repair) = (&self.copier, self.copier.wants[at].damaged_after.is_some());
         // Damage is small, and readers may be waiting for it to be repaired.
         let is_paced = match is_repair {
-            true => self.is_backfill_paced(),
+            true => self.is_backfill_paced(cx),
             false => copier.unpaced_bytes == 0 && !self.is_catalog(copier.wants[at].tags[0].0),
         };
         let is_throttled = is_paced && !cx.copy_pacer.may_ask();
