@@ -54,6 +54,8 @@ impl World {
             names.map(|name| self.paused.remove(&name.into()) && self.node(name).is_some());
         let mut hosts = names.map(|name| self.hosts.remove(&name).expect("both exist"));
         hosts[1].life = hosts[0].life.max(hosts[1].life) + 1;
+        // The catalog lists a node's disk, whichever machine has its address.
+        hosts[1].settled_disk_id = hosts[0].listed_disk_id();
         hosts.reverse();
         self.hosts.extend(names.into_iter().zip(hosts));
         were_paused.reverse();

@@ -36,7 +36,7 @@ pub(super) struct Host {
     /// The id of the disk that it last started on.
     disk_id: DiskId,
     /// The last that all its shards had enrolled, as of the end of its last process.
-    settled_disk_id: DiskId,
+    pub settled_disk_id: DiskId,
     /// Added to each job.
     disk_delay: Duration,
     /// Added to each read as well.
