@@ -30,7 +30,7 @@ use tagline_registry::Registry;
 use tagline_security::Authenticator;
 use tokio::sync::{Mutex, watch};
 
-pub use lookup::Lookups;
+pub use lookup::{LookupCall, LookupHost, LookupThread, Lookups};
 
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
@@ -56,7 +56,7 @@ pub struct Host {
     pub is_local: bool,
     /// If there is one, visitors must log in, and see only the streams that they may read.
     pub gatekeeper: Option<Authenticator>,
-    /// Its copies of the tables that it is asked about.
+    /// What answers its lookups.
     pub lookups: Lookups,
     /// Its part of the schema registry.
     pub registry: Registry,
@@ -96,8 +96,9 @@ pub fn routes(host: Host) -> Router {
         .route("/api/streams", get(browse::streams))
         .route("/api/records", get(browse::records))
         .route("/api/explain", get(browse::explain))
-        .route("/api/jobs/{job}/state/{table}/", get(lookup::state))
-        .route("/api/jobs/{job}/state/{table}/{*key}", get(lookup::state))
+        .route("/api/jobs/{job}/state/{name}/", get(lookup::state))
+        .route("/api/jobs/{job}/state/{name}/{*key}", get(lookup::state))
+        .route("/api/jobs/{job}/{name}/{*key}", get(lookup::answer))
         .merge(assets::routes())
         .with_state(console.clone())
         .merge(registry.route_layer(map_request_with_state(console, principal::name_caller)))

@@ -10,7 +10,7 @@ use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tagline_log::Tag;
-use tagline_metadata::{Catalog, ConfirmedCatalog, Job, Right, Stream, Viewer};
+use tagline_metadata::{Catalog, Right, STATE_REFUSAL, Stream, Viewer};
 use tagline_monitor::Challenge;
 use tagline_registry::Caller;
 use tagline_security::Login;
@@ -37,13 +37,8 @@ impl Principal {
 
     /// Brings their catalog up to date. Until then, what it lacks may exist all the same.
     pub(crate) async fn confirm_catalog(&mut self, console: &Console) -> Result<(), Problem> {
-        let confirmed =
-            ConfirmedCatalog::read(console.host.admin.client(), &console.host.logged_catalog).await;
-        let confirmed = confirmed.map_err(|error| {
-            let reason = format!("this node cannot tell whether that exists: {error}");
-            Problem(StatusCode::SERVICE_UNAVAILABLE, reason)
-        })?;
-        self.catalog = confirmed.clone();
+        let (client, logged) = (console.host.admin.client(), &console.host.logged_catalog);
+        self.catalog = crate::lookup::confirm_catalog(client, logged).await?;
         Ok(())
     }
 
@@ -80,20 +75,10 @@ impl Principal {
         self.catalog.stream(name).ok_or_else(unknown)
     }
 
-    /// A job whose state they may read. As on the log's own protocol, that takes the right to read every stream.
-    pub fn state_of(&self, job: &str) -> Result<&Arc<Job>, Problem> {
-        if !self.may_read("") {
-            let reason = "a job's state is only for users who may read every stream";
-            return Err(Problem(StatusCode::FORBIDDEN, reason.into()));
-        } else if self.catalog.version == 0 {
-            let reason = "this node does not have the catalog yet";
-            return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, reason.into()));
-        }
-        let unknown = || Problem(StatusCode::NOT_FOUND, format!("there is no job named {job}"));
-        let found = self.catalog.job(job).ok_or_else(unknown)?;
-        let stateless =
-            || Problem(StatusCode::NOT_FOUND, format!("{job} is a sink, and has no state"));
-        found.plan.connector.is_none().then_some(found).ok_or_else(stateless)
+    /// As on the log's own protocol, a job's state takes the right to read every stream.
+    pub fn check_may_read_state(&self) -> Result<(), Problem> {
+        let refusal = || Problem(StatusCode::FORBIDDEN, STATE_REFUSAL.into());
+        self.may_read("").then_some(()).ok_or_else(refusal)
     }
 
     /// Whether they may read the stream, or see the consumer group, of this name.

@@ -2,7 +2,8 @@
 //!
 //! A job's function calls `api`, which with `operators` and `shuffle` builds a [`graph`]. The [`plan`] deals
 //! that out to tasks, and a [`task`] runs one stage of it: slices go in, and markers come out. `evolution`
-//! judges upgrades, and [`inspect`] and `test_driver` run tasks without a worker. None of these is imported
+//! judges upgrades, [`lookup`] asks tasks about keys, and [`inspect`] and `test_driver` run tasks without a worker.
+//! None of these is imported
 //! by one that it builds on.
 
 mod api;
@@ -12,6 +13,7 @@ pub mod graph;
 mod initial_values;
 pub mod inspect;
 mod json;
+pub mod lookup;
 mod message;
 mod operators;
 pub mod plan;

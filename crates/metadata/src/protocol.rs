@@ -78,6 +78,9 @@ pub enum Request {
     /// For any node. Gives [`Reply::Schema`].
     #[serde(with = "VariantSince::<22>")]
     Schema(crate::SchemaQuery),
+    /// For any node. Gives [`Reply::Lookup`].
+    #[serde(with = "VariantSince::<22>")]
+    Lookup(crate::LookupRequest),
 }
 
 /// A worker's word that a job is slow to give output.
@@ -128,6 +131,9 @@ pub enum Reply {
     /// What the node's schema registry says.
     #[serde(with = "VariantSince::<22>")]
     Schema(crate::SchemaAnswer),
+    /// What the node says about lookups.
+    #[serde(with = "VariantSince::<22>")]
+    Lookup(crate::LookupReply),
 }
 
 /// What Kafka clients must be told of the cluster's nodes.

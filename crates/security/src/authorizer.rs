@@ -12,7 +12,10 @@ use tagline_log::protocol::{EndReason, NodeQuery, Reply, Request, RequestId, Res
 use tagline_log::transaction::STAGING_SPACE;
 use tagline_log::{Authorization, Command, Operation, PublishItem, Query, Refusal, Stamp, Tag};
 use tagline_metadata::protocol::{self, decode, encode};
-use tagline_metadata::{Account, CATALOG_TAG, Catalog, Rejection, Right, SchemaQuery, Stream};
+use tagline_metadata::{
+    Account, CATALOG_TAG, Catalog, LookupReply, LookupRequest, Rejection, Right, STATE_REFUSAL,
+    SchemaQuery, Stream,
+};
 use tokio::sync::watch;
 
 use crate::authenticator::owner_of;
@@ -182,6 +185,14 @@ impl Authorizer {
             Some(Sightings) => pass(SightingsFor(self.account.name.clone())),
             Some(Schema(query)) => {
                 pass(Schema(SchemaQuery { user: Some(self.account.name.clone()), ..query }))
+            }
+            Some(Lookup(get @ LookupRequest::Get { .. })) => {
+                match self.account.may(Right::Read, "") {
+                    true => pass(Lookup(get)),
+                    false => answer(protocol::Reply::Lookup(LookupReply::Result(Err(
+                        STATE_REFUSAL.into(),
+                    )))),
+                }
             }
             Some(Edit { token, edit }) if self.account.may_edit(&edit) => {
                 pass(EditBy { author: Account::clone(&self.account), token, edit })

@@ -26,7 +26,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::alarm::Alarm;
 use crate::client_budget::{self, Holding, subscription_bytes};
-use crate::events::{DriverEvent, Presence, Question};
+use crate::events::{Diversion, DriverEvent, Presence, Question};
 use crate::helper_threads::{HelperThreads, LoadMeter, thread_cpu_time};
 use crate::io_threads::IoThreads;
 use crate::link_monitor::LinkMonitor;
@@ -60,6 +60,7 @@ pub(crate) struct Channels {
     pub guard: Option<SecureAcceptor>,
     pub credentials: Credentials,
     pub questions: mpsc::Sender<Question>,
+    pub diversion: Arc<std::sync::OnceLock<Diversion>>,
 }
 
 pub(crate) struct Driver {
@@ -461,8 +462,13 @@ impl Driver {
         let (reply, answer) = oneshot::channel();
         let presence = Presence::of(&client.presence);
         let question = Question { connection, presence, body, reply };
+        let Channels { questions, diversion, .. } = &self.wiring;
+        let divert = |question| match diversion.get() {
+            Some(divert) => divert(question),
+            None => Some(question),
+        };
         if client.questions.len() >= MAX_QUESTIONS
-            || self.wiring.questions.try_send(question).is_err()
+            || divert(question).is_some_and(|it| questions.try_send(it).is_err())
         {
             return self.respond(connection, Response::Reply(id, Reply::Owner(None)));
         }

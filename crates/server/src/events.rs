@@ -45,6 +45,9 @@ pub struct Question {
     pub reply: oneshot::Sender<Bytes>,
 }
 
+/// Takes a question, or gives it back. It runs on the log's thread, so it must not block.
+pub type Diversion = Box<dyn Fn(Question) -> Option<Question> + Send + Sync>;
+
 /// Shows whether a client is still connected.
 #[derive(Clone, Debug)]
 pub struct Presence(Weak<()>);

@@ -15,7 +15,7 @@ mod server;
 mod starting;
 mod tls_acceptor;
 
-pub use events::{Presence, Question};
+pub use events::{Diversion, Presence, Question};
 pub use listener::MAX_REQUEST_BYTES;
 pub use server::{Server, ServerConfig};
 pub use starting::serve_while_starting;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
 use tagline_log::net::local::LocalNode;
@@ -17,7 +17,7 @@ use tagline_store::FileDisk;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::driver::{Channels, Driver, now};
-use crate::events::Question;
+use crate::events::{Diversion, Question};
 use crate::tls_acceptor::SecureAcceptor;
 
 /// How many connections or questions may wait for the owner before more are dropped.
@@ -54,6 +54,7 @@ pub struct Server {
     foreign: Option<mpsc::Receiver<OtherProtocol>>,
     visitors: Option<mpsc::Receiver<LoginRequest>>,
     questions: Option<mpsc::Receiver<Question>>,
+    diversion: Arc<OnceLock<Diversion>>,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
@@ -81,6 +82,7 @@ impl Server {
         let (visitors_in, visitors) = mpsc::channel(OWNER_QUEUE);
         let credentials = membership.as_ref().map(Membership::credentials).unwrap_or_default();
         let guard = membership.map(|it| SecureAcceptor::start(it, visitors_in)).transpose()?;
+        let diversion = Arc::<OnceLock<_>>::default();
         let wiring = Channels {
             identity: identity.clone(),
             started,
@@ -94,6 +96,7 @@ impl Server {
             guard,
             credentials: credentials.clone(),
             questions: questions_in,
+            diversion: diversion.clone(),
         };
 
         listener.set_nonblocking(true)?;
@@ -134,6 +137,7 @@ ask_for_short_time_slice();
             foreign: Some(foreign),
             visitors: Some(visitors),
             questions: Some(questions),
+            diversion,
             running: Some((stop, thread)),
         })
     }
@@ -207,6 +211,14 @@ ask_for_short_time_slice();
     /// What clients [`ask`](Client::ask). Given once.
     pub fn take_questions(&mut self) -> Option<mpsc::Receiver<Question>> {
         self.questions.take()
+    }
+
+    /// Has the log's thread offer each question to another part of the owner first.
+    ///
+    /// # Panics
+    /// If it is called twice.
+    pub fn divert_questions(&self, diversion: Diversion) {
+        assert!(self.diversion.set(diversion).is_ok(), "questions are diverted once");
     }
 
     /// Waits until the node has stopped by itself, and says why.

@@ -12,6 +12,7 @@ mod cache;
 mod changed;
 #[allow(missing_docs, reason = "much is public only for the crates above")]
 mod changelog;
+mod committed;
 mod cpu;
 mod digest;
 mod dropped;
@@ -39,6 +40,7 @@ mod spill;
 mod store_copy;
 mod table;
 mod time_queue;
+mod undo;
 mod untyped_table;
 
 pub use encoding::{Data, Key, Time};
@@ -60,6 +62,7 @@ pub use cache::CacheFile;
 pub use cache::UnnamedFile;
 pub use changed::ChangeFlag;
 pub use changelog::{Changelog, Fetch};
+pub use committed::CommittedTable;
 pub use cpu::{prefetch, prefetch_whole};
 pub use dropped::dropped_store;
 pub use expiring::{Archived, Expiring};

@@ -20,6 +20,7 @@ use crate::cpu::{equal_keys, prefetch_whole};
 use crate::encoding::{Data, DecodeError, put, put_bytes, take};
 use crate::schema::codec::{Codec, Form};
 use crate::store_copy::CopySource;
+use crate::undo::UndoLog;
 
 const CHANGE: u64 = 0;
 const WHOLE: u64 = 1;
@@ -89,6 +90,8 @@ pub(super) struct Slots<V> {
     pub reads_back: bool,
     /// Whether keys can be searched for.
     pub has_index: bool,
+    /// Kept only while the table is being asked for its committed state.
+    pub undo: Option<Box<UndoLog<V>>>,
 }
 
 impl<V> Slot<V> {
@@ -123,6 +126,7 @@ impl<V> Slots<V> {
             codec: Codec::default(),
             reads_back: true,
             has_index: true,
+            undo: None,
         }
     }
 
@@ -222,14 +226,20 @@ impl<V> Slots<V> {
     pub fn insert_hashed(&mut self, hash: u64, key: &[u8], value: V) -> u32 {
         let slot = self.free.pop().unwrap_or_else(|| self.grow());
         self.free.last().inspect(|&&next| self.prefetch_slot(next));
+        self.undo.iter_mut().for_each(|undo| undo.note(key, None));
+        self.touch(slot);
         self.occupy(slot, (hash, key), value);
         self.pending_bytes += key.len() + size_of::<V>();
-        self.touch(slot);
         slot
     }
 
     #[inline(always)]
     pub fn remove(&mut self, slot: u32) -> V {
+        if let (Some(undo), Some((key, value))) =
+            (&mut self.undo, &slot_in(&self.pages, slot).entry)
+        {
+            undo.note(key.bytes(), Some(value));
+        }
         let value = self.vacate(slot).expect("the slot is occupied");
         self.touch(slot);
         self.free.push(slot);
@@ -244,6 +254,17 @@ impl<V> Slots<V> {
         self.oldest().map(|_| self.ages[0].1)
     }
 
+    /// Lets the undo log, if there is one, see a value that leaves the table's overflow.
+    #[inline]
+    pub fn note_removal_from_overflow(&mut self, key: &[u8], value: &V) {
+        if let Some(undo) = &mut self.undo {
+            undo.note(key, Some(value));
+            // The next delta ends the undo log's commit, so there has to be one.
+            self.pending_bytes += 1;
+            self.changed.set();
+        }
+    }
+
     /// Tells the changelog of a change that will be made before the next delta.
     #[inline]
     pub fn note_change(&self) {
@@ -256,6 +277,9 @@ impl<V> Slots<V> {
         if !std::mem::replace(&mut it.dirty, true) {
             if self.dirty.is_empty() {
                 self.changed.set();
+            }
+            if let (Some(undo), Some((key, value))) = (&mut self.undo, &it.entry) {
+                undo.note(key.bytes(), Some(value));
             }
             self.dirty.push(slot);
             self.pending_bytes += it.bytes as usize + 2;
@@ -336,6 +360,7 @@ impl<V: Data> Store for Slots<V> {
             self.logged(slot, out.len() - start, whole.then_some(place));
         }
         (self.dirty, self.pending_bytes) = (dirty, 0);
+        self.undo.iter_mut().for_each(|undo| undo.commit(place));
     }
 
     fn apply(&mut self, place: u64, mut delta: &[u8]) -> Result<(), DecodeError> {

@@ -11,6 +11,7 @@ use super::slots::Slots;
 use super::spill::{Evict, Evictor, evictor};
 use super::{SharedStore, View};
 use crate::borrowed_key::Lookup;
+use crate::committed::{Committed, CommittedTable};
 use crate::encoding::{Data, put, recall};
 use crate::keys::Keys;
 use crate::round_trip::assert_readable;
@@ -212,6 +213,12 @@ impl<K: Data, V: Data> Table<K, V> {
         Box::new(move |viewer| table.for_each(|key, value| viewer.show(&key, None, value)))
     }
 
+    /// What reads a job's table as of its last saved commit.
+    #[doc(hidden)]
+    pub fn committed(&self) -> Rc<dyn CommittedTable> {
+        Rc::new(Committed { slots: self.slots.clone(), overflow: self.overflow() })
+    }
+
     /// How many changes a replay has passed over, for want of their entries.
     pub fn ignored(&self) -> u64 {
         RefCell::borrow(&self.slots).ignored
@@ -232,6 +239,7 @@ impl<K: Data, V: Data> Table<K, V> {
     #[inline]
     fn take_overflow(&self) -> Option<V> {
         let value = self.read_overflow()?;
+        self.slots.borrow_mut().note_removal_from_overflow(&self.key, &value);
         self.overflow.as_ref()?.borrow_mut().write(Entry::removal(&self.key));
         Some(value)
     }

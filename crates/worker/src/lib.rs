@@ -14,6 +14,7 @@ mod gap_check;
 mod hold_transfer;
 mod inheritance;
 mod log_maintenance;
+mod lookup_polls;
 pub mod process;
 mod repeat_check;
 mod run_queue;
@@ -41,13 +42,16 @@ use std::time::{Duration, Instant};
 use tagline_batch::Unpacker;
 use tagline_dataflow::Definition;
 use tagline_log::phases::{self, Phase};
-use tagline_log::{ColdStart, Event, Fence, Session, ShardId};
-use tagline_metadata::{AssignedTask, AssignedTasks, JobId, TaskId, TaskReport};
+use tagline_log::{ColdStart, Event, Fence, NodeId, Session, ShardId};
+use tagline_metadata::{
+    AssignedTask, AssignedTasks, JobId, TaskAnswer, TaskId, TaskQuestion, TaskReport,
+};
 use tagline_state::{Memory, ProgressCounter};
 
 use backpressure::Backpressure;
 use cpu::{ThreadCpu, TimeLimit};
 use log_maintenance::LogMaintenance;
+use lookup_polls::LookupPolls;
 use run_queue::{Need, RunQueue};
 use runner::{Runner, TaskFactory, recipe};
 use task_session::{Owners, TaskSession};
@@ -83,6 +87,7 @@ pub struct Worker {
     built_at: Duration,
     alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
     janitor: LogMaintenance,
+    polls: LookupPolls,
     backpressure: Backpressure,
     live_jobs: LiveJobs,
     next_sweep: Duration,
@@ -117,6 +122,7 @@ impl Worker {
             built_at: Duration::ZERO,
             alarms: BinaryHeap::new(),
             janitor: LogMaintenance::default(),
+            polls: LookupPolls::default(),
             backpressure: Backpressure::default(),
             live_jobs: LiveJobs::default(),
             next_sweep: Duration::ZERO,
@@ -148,12 +154,15 @@ impl Worker {
     /// Makes `duties` all that it does.
     pub fn assign(&mut self, session: &mut Session, duties: &AssignedTasks) {
         session.watch_feeds_closely();
+        self.polls.assign(session, duties);
         let owners = &mut self.owners;
         let is_over = |task: &TaskId, runner: &mut Runner| {
             !duties.tasks.get(task).is_some_and(|&it| runner.suits(it, &duties.jobs[&task.job]))
         };
         for (task, mut runner) in self.runners.extract_if(.., is_over) {
-            runner.stop(&mut TaskSession { session, owners, task });
+            let link = &mut TaskSession { session, owners, task };
+            runner.stop(link);
+            runner.answer_questions(Duration::ZERO, link, &mut self.polls);
             self.reported.remove(&task);
             self.reports.remove(&task);
         }
@@ -225,6 +234,8 @@ impl Worker {
                 self.backpressure.note(now, session, first.shard, sample);
             }
             runner.trim_inherited(&mut self.janitor, session);
+            let link = &mut TaskSession { session, owners: &mut self.owners, task };
+            runner.answer_questions(now, link, &mut self.polls);
             // A saved marker seldom gives a task anything to do.
             match was_steady && runner.is_steady() {
                 true => self.schedule(now, task),
@@ -232,6 +243,12 @@ impl Worker {
                     self.wake(task);
                     self.review(task);
                 }
+            }
+        } else if let Event::Told { call, reply } = event {
+            if let Some((node, questions)) =
+                self.polls.handle_reply(now, session, *call, reply.as_ref())
+            {
+                questions.into_iter().for_each(|it| self.ask(now, session, node, it));
             }
         } else if let Event::Answered { call, result } = event {
             let ends = self.janitor.handle_answer(*call, result, session);
@@ -245,6 +262,18 @@ impl Worker {
                 self.review(task);
             }
         }
+    }
+
+    fn ask(&mut self, now: Duration, session: &mut Session, node: NodeId, question: TaskQuestion) {
+        let task = question.task;
+        let Some(runner) = self.runners.get_mut(&task) else {
+            return self.polls.answer(node, question.id, TaskAnswer::NotNow);
+        };
+        let link = &mut TaskSession { session, owners: &mut self.owners, task };
+        self.pulse.note(Some(task));
+        runner.ask(now, link, &mut self.polls, (node, question));
+        self.pulse.note(None);
+        self.schedule(now, task);
     }
 
     /// Gives some tasks a turn, and says whether there is more to do at once.
@@ -285,6 +314,7 @@ impl Worker {
                 false => self.turn(now, session, task),
             }
         }
+        self.polls.send(now, session);
         !(self.ready.is_empty() && self.building.is_empty() && self.unswept.is_empty())
     }
 
@@ -324,6 +354,7 @@ impl Worker {
         self.pulse.note(Some(task));
         let began = self.cpu.is_some().then(Instant::now);
         runner.turn(now, link, &mut self.unpacker);
+        runner.answer_questions(now, link, &mut self.polls);
         if let Some(began) = began {
             let took = began.elapsed();
             runner.cpu.busy += took;
@@ -405,6 +436,7 @@ impl Worker {
     fn sweep(&mut self, now: Duration, session: &mut Session) {
         if self.unswept.is_empty() {
             self.start_sweep(now);
+            self.polls.find_leaders(session);
         }
         let (missed_nodes, mut piece) = (session.missed_nodes(), self.allow(ROUND_TIME / 2));
         while (piece.goes_on() || now + SWEEP_PERIOD >= self.next_sweep + SWEEP_TIME)
@@ -413,7 +445,7 @@ impl Worker {
             let Some(runner) = self.runners.get_mut(&task) else { continue };
             runner.note_missed_nodes(&missed_nodes);
             runner.sweep(now, task, &mut self.janitor);
-            if runner.pass_time(now) {
+            if runner.pass_time(now) || runner.has_questions() {
                 self.wake(task);
             }
             // A sweep may spill to a slow disk. Only one task's share of that must fit in a hang's time.

@@ -1,4 +1,4 @@
-//! Keeping one table's copy up to date, and carrying its [rounds](super::rounds) to the log and back.
+//! Keeping one table's copy up to date, and carrying its [rounds](super::copy_rounds) to the log and back.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Reply;
 use super::budget::MemoryShare;
+use super::copy_rounds::Rounds;
 use super::ends::EndFinder;
-use super::rounds::Rounds;
 use crate::Problem;
 
 /// A shard is asked this often at most, however many lookups there are. Unless another lookup comes, timers round it up to 2 ms.

@@ -1,178 +1,222 @@
-//! `GET /api/jobs/JOB/state/TABLE/KEY`: one key's committed state, from a copy that this node keeps.
+//! Lookups: what a job has committed for one key.
 //!
-//! A copy is made when its table is first asked about, and dropped when nobody has asked for a while. No
-//! worker is involved. All copies share one thread and one log session, which nothing else uses.
+//! The task that has the key answers ([`tasks`]). Where none can, as in a stopped job, the node reads the table from the
+//! log itself ([`copies`]). Both run on one thread, with a log session that nothing else uses.
 
 mod budget;
+mod copies;
+mod copy_rounds;
 mod ends;
 mod follower;
-mod rounds;
+mod http;
+mod tasks;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
-use serde::Deserialize;
-use tagline_dataflow::inspect::{
-    CODE_HEADER, FindKeyNormalizer, Found, KeyNormalizer, NO_ENTRY, OTHER_KEY_FORM, TableReplica,
+use axum::http::StatusCode;
+use bytes::Bytes;
+use tagline_dataflow::inspect::FindKeyNormalizer;
+use tagline_log::{Client, NodeId, NodeMemory, Stamp};
+use tagline_metadata::{
+    Catalog, ConfirmedCatalog, Job, LOOKUP_FORMAT, LOOKUP_TIMEOUT, LookupResult, LookupSubject,
 };
-use tagline_log::{Client, NodeMemory};
-use tagline_metadata::Job;
-use tokio::runtime::Builder;
-use tokio::sync::{mpsc, oneshot};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::timeout;
 
-use crate::principal::Principal;
-use crate::{Problem, Shared};
+pub use http::{answer, state};
 
-const TIMEOUT: Duration = Duration::from_secs(5);
+use crate::Problem;
+
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-const MAX_TABLES: usize = 16;
 
-/// What a table has for a key.
-enum Answer {
-    Found(Found),
-    NoEntry,
-    /// Only the job's code could tell which key the text names, for this reason.
-    OtherKeyForm(String),
-}
-
-/// Where a lookup's answer goes. It is dropped if the copy has to be made again.
-type Reply = oneshot::Sender<Result<Answer, Problem>>;
-type Keys = mpsc::UnboundedSender<(String, Reply)>;
+/// Where a lookup's result goes. It is dropped if the lookup has to be made again.
+type Reply = oneshot::Sender<Result<LookupResult, Problem>>;
 
 struct Request {
     job: Arc<Job>,
-    table: String,
+    subject: LookupSubject,
     key: String,
     reply: Reply,
 }
 
-/// The thread that has a node's copies of tables. Each HTTP connection has at most one request there.
-pub struct Lookups(mpsc::UnboundedSender<Request>);
+/// A [`LookupRequest`](tagline_metadata::LookupRequest) as it came to the node's port.
+pub struct LookupCall {
+    /// The connection that it came on.
+    pub connection: u64,
+    /// The encoded request.
+    pub body: Bytes,
+    /// For the encoded reply.
+    pub reply: oneshot::Sender<Bytes>,
+}
 
-impl Lookups {
-    /// Starts the thread. `connect` is called within its runtime.
-    pub fn start(
-        memory: NodeMemory,
-        find_normalizer: FindKeyNormalizer,
-        connect: impl FnOnce() -> Client,
-    ) -> io::Result<Self> {
+/// The node that answers lookups.
+pub struct LookupHost {
+    /// Its id.
+    pub node: NodeId,
+    /// Its memory, of which copies of tables may take a part.
+    pub memory: NodeMemory,
+    /// What it knows of keys that can be written in several ways.
+    pub find_normalizer: FindKeyNormalizer,
+    /// Its copy of the catalog.
+    pub catalog: watch::Receiver<Catalog>,
+    /// How far it has read the control shard's log, and the catalog as of there.
+    pub logged_catalog: watch::Receiver<(Stamp, Catalog)>,
+    /// What workers, other nodes and commands send it about lookups.
+    pub calls: mpsc::Receiver<LookupCall>,
+}
+
+/// A handle on the thread that answers a node's lookups.
+#[derive(Clone)]
+pub struct Lookups {
+    /// Each with what is told if one of its tasks is overdue.
+    to_tasks: mpsc::UnboundedSender<(Request, oneshot::Sender<()>)>,
+    to_copies: mpsc::UnboundedSender<Request>,
+    client: Client,
+    catalog: watch::Receiver<Catalog>,
+    logged_catalog: watch::Receiver<(Stamp, Catalog)>,
+}
+
+/// That thread, before it has started.
+pub struct LookupThread {
+    runtime: Runtime,
+    client: Client,
+}
+
+impl LookupThread {
+    /// `connect` is called within its runtime.
+    pub fn new(connect: impl FnOnce() -> Client) -> io::Result<Self> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let client = {
             let _inside = runtime.enter();
             connect()
         };
-        let (sender, requests) = mpsc::unbounded_channel();
+        Ok(Self { runtime, client })
+    }
+
+    /// Starts it.
+    pub fn start(self, host: LookupHost) -> io::Result<Lookups> {
+        let Self { runtime, client } = self;
+        let LookupHost { node, memory, find_normalizer, catalog, logged_catalog, calls } = host;
+        let (to_tasks, for_tasks) = mpsc::unbounded_channel();
+        let (to_copies, for_copies) = mpsc::unbounded_channel();
+        let lookups =
+            Lookups { to_tasks, to_copies, client: client.clone(), catalog, logged_catalog };
+        let own = lookups.clone();
+        let run = move || async move {
+            spawn_local(copies::run(client, memory, find_normalizer, for_copies));
+            tasks::Driver::new(own, node, find_normalizer).run(for_tasks, calls).await;
+        };
         let thread = std::thread::Builder::new().name("lookups".into());
-        thread.spawn(move || {
-            LocalSet::new().block_on(&runtime, dispatch(client, memory, find_normalizer, requests))
-        })?;
-        Ok(Self(sender))
-    }
-
-    async fn get(&self, job: &Arc<Job>, table: &str, key: &str) -> Option<Result<Answer, Problem>> {
-        let (reply, answer) = oneshot::channel();
-        self.0
-            .send(Request { job: job.clone(), table: table.into(), key: key.into(), reply })
-            .ok()?;
-        answer.await.ok()
+        thread.spawn(move || LocalSet::new().block_on(&runtime, run()))?;
+        Ok(lookups)
     }
 }
 
-/// Hands each request to the follower of its table, which is replaced when the job is.
-async fn dispatch(
-    client: Client,
-    memory: NodeMemory,
-    find_normalizer: FindKeyNormalizer,
-    mut requests: mpsc::UnboundedReceiver<Request>,
-) {
-    let mut followers = BTreeMap::<_, (u32, Keys, Option<KeyNormalizer>)>::new();
-    let memory = budget::MemoryShare::new(memory);
-    while let Some(Request { job, table, key, reply }) = requests.recv().await {
-        let name = (job.id, table);
-        if !followers.get(&name).is_some_and(|it| it.0 >= job.revision && !it.1.is_closed()) {
-            followers.retain(|other, (_, keys, _)| *other != name && !keys.is_closed());
-            let replica = match followers.len() {
-                MAX_TABLES.. => Err(Problem(
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    format!("this node follows {MAX_TABLES} tables already; ask another"),
-                )),
-                _ => TableReplica::new(&job, &name.1).map_err(Problem::from),
-            };
-            let replica = match replica {
-                Ok(replica) => replica,
-                Err(problem) => {
-                    drop(reply.send(Err(problem)));
-                    continue;
-                }
-            };
-            let (sender, keys) = mpsc::unbounded_channel();
-            spawn_local(follower::run(client.clone(), replica, memory.another(), keys));
-            followers.insert(name.clone(), (job.revision, sender, find_normalizer(&job, &name.1)));
-        }
-        let (_, keys, normalizer) = &followers[&name];
-        match normalizer.as_ref().map(|it| it(&key)).unwrap_or(Ok(key)) {
-            Ok(key) => drop(keys.send((key, reply))),
-            Err(why) => drop(reply.send(Err(Problem(StatusCode::BAD_REQUEST, why)))),
-        }
-    }
-}
-
-#[derive(Deserialize)]
-pub struct Target {
-    job: String,
-    table: String,
-    /// The empty key has a route of its own, since a wildcard does not match it.
-    #[serde(default)]
-    key: String,
-}
-
-pub async fn state(
-    State(console): State<Shared>,
-    mut principal: Principal,
-    Path(Target { job, table, key }): Path<Target>,
-) -> Result<Response, Problem> {
-    let ask = async {
-        let mut is_confirmed = false;
-        loop {
-            let answer = match principal.state_of(&job) {
-                Ok(job) => console.host.lookups.get(job, &table, &key).await,
-                Err(problem) => Some(Err(problem)),
-            };
-            match answer {
-                // The job or its table may be newer than this node's catalog.
-                Some(Err(Problem(StatusCode::NOT_FOUND, _))) if !is_confirmed => {
-                    principal.confirm_catalog(&console).await?;
-                    is_confirmed = true;
-                }
-                Some(answer) => return answer,
-                // The markers may be of a release that this node has yet to hear of.
-                None => {
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                    (principal.catalog, is_confirmed) = (console.catalog(), false);
+impl Lookups {
+    async fn get(
+        &self,
+        job: &str,
+        subject: &LookupSubject,
+        key: &str,
+    ) -> Result<LookupResult, Problem> {
+        let ask = async {
+            let mut confirmed = None;
+            loop {
+                let found = match &confirmed {
+                    Some(catalog) => find_job(catalog, job),
+                    None => find_job(&self.catalog.borrow(), job),
+                };
+                let result = match found {
+                    Ok((job, can_tasks_answer)) => {
+                        self.get_once(&job, can_tasks_answer, subject, key).await
+                    }
+                    Err(problem) => Some(Err(problem)),
+                };
+                match result {
+                    // The job or its table may be newer than this node's catalog.
+                    Some(Err(Problem(StatusCode::NOT_FOUND | StatusCode::CONFLICT, _)))
+                        if confirmed.is_none() =>
+                    {
+                        confirmed =
+                            Some(confirm_catalog(&self.client, &self.logged_catalog).await?);
+                    }
+                    Some(result) => return result,
+                    // The job has changed, perhaps in a way that this node has yet to hear of.
+                    None => {
+                        tokio::time::sleep(RETRY_PAUSE).await;
+                        confirmed = None;
+                    }
                 }
             }
+        };
+        let late = "no answer could be confirmed in time; see `tagline status`, and ask again";
+        let result = timeout(LOOKUP_TIMEOUT, ask).await;
+        result.map_err(|_| Problem(StatusCode::SERVICE_UNAVAILABLE, late.into()))?
+    }
+
+    /// Gives nothing if the lookup is to be made again.
+    async fn get_once(
+        &self,
+        job: &Arc<Job>,
+        can_tasks_answer: bool,
+        subject: &LookupSubject,
+        key: &str,
+    ) -> Option<Result<LookupResult, Problem>> {
+        let request = || {
+            let (reply, result) = oneshot::channel();
+            (Request { job: job.clone(), subject: subject.clone(), key: key.into(), reply }, result)
+        };
+        let from_copy = async || {
+            let (request, result) = request();
+            self.to_copies.send(request).ok()?;
+            result.await.ok()
+        };
+        if !can_tasks_answer {
+            return from_copy().await;
         }
-    };
-    let late =
-        "the table could not be brought up to date in time; see `tagline status`, and ask again";
-    let found = timeout(TIMEOUT, ask).await;
-    let found = found.map_err(|_| Problem(StatusCode::SERVICE_UNAVAILABLE, late.into()))??;
-    let coded = |status, code, text| (status, [(CODE_HEADER, code)], text).into_response();
-    Ok(match found {
-        Answer::Found(Found { json, position }) => {
-            let body = format!(r#"{{"value":{json},"position":"{position}"}}"#);
-            ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+        let ((request, from_task), (alarm, overdue)) = (request(), oneshot::channel());
+        self.to_tasks.send((request, alarm)).ok()?;
+        // A copy that cannot answer leaves it to the task.
+        let instead = async {
+            overdue.await.ok()?;
+            from_copy().await?.ok()
+        };
+        tokio::select! {
+            biased;
+            result = from_task => result.ok(),
+            Some(result) = instead => Some(Ok(result)),
         }
-        Answer::NoEntry => {
-            coded(StatusCode::NOT_FOUND, NO_ENTRY, format!("{table} has no entry for {key:?}"))
+    }
+}
+
+/// A job that has state, and whether its tasks can be asked.
+fn find_job(catalog: &Catalog, name: &str) -> Result<(Arc<Job>, bool), Problem> {
+    let problem = |status, reason| Err(Problem(status, reason));
+    match catalog.job(name) {
+        _ if catalog.version == 0 => problem(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "this node does not have the catalog yet".into(),
+        ),
+        None => problem(StatusCode::NOT_FOUND, format!("there is no job named {name}")),
+        Some(job) if job.plan.connector.is_some() => {
+            problem(StatusCode::NOT_FOUND, format!("{name} is a sink, and has no state"))
         }
-        Answer::OtherKeyForm(why) => coded(StatusCode::NOT_IMPLEMENTED, OTHER_KEY_FORM, why),
-    })
+        Some(job) => Ok((job.clone(), job.running && catalog.format() >= LOOKUP_FORMAT)),
+    }
+}
+
+/// A catalog that is current. What another lacks may exist all the same.
+pub(crate) async fn confirm_catalog(
+    client: &Client,
+    logged: &watch::Receiver<(Stamp, Catalog)>,
+) -> Result<Catalog, Problem> {
+    let confirmed = ConfirmedCatalog::read(client, logged).await.map_err(|error| {
+        let reason = format!("this node cannot tell whether that exists: {error}");
+        Problem(StatusCode::SERVICE_UNAVAILABLE, reason)
+    })?;
+    Ok(confirmed.clone())
 }

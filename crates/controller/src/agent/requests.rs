@@ -270,6 +270,7 @@ impl RequestHandler {
                     Request::Topology(_)
                     | Request::Survey(_)
                     | Request::Schema(_)
+                    | Request::Lookup(_)
                     | Request::JobLatency(_),
                 ),
                 _,

@@ -1,6 +1,7 @@
 //! The job API. Each call adds to a [`Graph`], whose operators push events straight to each other.
 
 mod aged_timers;
+mod answers;
 mod archives;
 pub(crate) mod arrivals;
 mod binary_records;

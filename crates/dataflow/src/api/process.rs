@@ -3,6 +3,7 @@
 use std::any::TypeId;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use tagline_state::encoding::put;
@@ -100,6 +101,16 @@ pub trait Process: 'static {
     /// [`Process::prefetch`] has announced is here. A lookup that was not
     /// announced is safe but slow: the task starts again, copies its archives to its worker, and archives no more.
     fn prefetch_archived(&mut self, _key: &Self::Key, _event: &Self::In, _time: Time) {}
+
+    /// Says what it knows of a key, as JSON, if it [answers](State::answers). It is called between events, and must change
+    /// nothing. The answer is given once all that it could have seen is committed. `None` gives a 404.
+    fn answer(&mut self, _key: &Self::Key) -> Option<String> {
+        None
+    }
+
+    /// Announces all that [`Process::answer`] will read in maps that are on demand, and in archives. It is called again
+    /// whenever something has had to be fetched, so it may stop at the first key that is not here. No event waits for those.
+    fn prefetch_answer(&mut self, _key: &Self::Key) {}
 
     /// Whether it has [unfinished](super::Unfinished) events.
     #[doc(hidden)]
@@ -204,6 +215,7 @@ pub struct State<K> {
     /// If it can have overdue work, the place in the graph of the store that keeps its watermark meanwhile.
     pub(super) watermark_host: Option<usize>,
     maps: Vec<Map>,
+    pub(super) answers_as: Option<String>,
 }
 
 /// The events that a process notes among some [`Arrivals`] once it has handled them.
@@ -229,6 +241,8 @@ impl<K: Key> State<K> {
         let overflow = self.add_overflow(&mut table);
         self.keep::<Q, V>("a table", name, table.store(), table.view());
         self.keep_overflow(overflow);
+        self.graph.borrow_mut().stores.last_mut().expect("it was kept").committed =
+            Some(table.committed());
         self.note_map::<Q>(name, 1);
         self.warmers.extend((TypeId::of::<Q>() == TypeId::of::<K>()).then(|| table.warmer()));
         table
@@ -695,6 +709,14 @@ impl<P: Process> Running<P> {
         !take_missed(&self.archives.arenas)
     }
 
+    /// The process's answer for a key, once the state that it needs is here.
+    pub(super) fn answer(&mut self, key: &P::Key) -> Poll<Option<String>> {
+        match self.is_ready_for(|it| it.prefetch_answer(key), |it| it.prefetch_answer(key)) {
+            true => Poll::Ready(self.process.answer(key)),
+            false => Poll::Pending,
+        }
+    }
+
     /// Takes a step with an unfinished event, or has the task wait for the state that this needs.
     fn go_on(&mut self, step: &mut OperatorContext) {
         if !self.is_ready_for(P::prefetch_unfinished, P::prefetch_unfinished) {
@@ -932,6 +954,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             is_divided_by_key: false,
             watermark_host: None,
             maps: Vec::new(),
+            answers_as: None,
         };
         let process = make(&mut state);
         for (place, division) in state.keyed_stores.drain(..).filter(|_| state.is_divided_by_key) {
@@ -981,6 +1004,10 @@ impl<K: Key, T: Data> Keyed<K, T> {
         };
         let running = Rc::new(RefCell::new(running));
         graph.borrow_mut().operators.push((stage, running.clone()));
+        if let Some(name) = state.answers_as {
+            let place = (name, stage, &stream.clock);
+            super::answers::add(&mut graph.borrow_mut(), place, running.clone());
+        }
         let (this, batch_key_of) = (running.clone(), key_of.clone());
         let announces_keys = running.borrow().arenas.iter().any(|it| it.borrow().is_on_demand);
         stream.outlet.attach_batches(move |run, batch| {

@@ -5,6 +5,7 @@
 //! job's closures need not be `Send` or `Clone`, and operators own their state outright.
 
 pub(crate) mod annex;
+pub(crate) mod answerer;
 pub(crate) mod batch;
 pub(crate) mod blocked_events;
 pub(crate) mod cluster_format;
@@ -34,7 +35,7 @@ use tagline_state::schema::conversion::DeclaredConversion;
 use tagline_state::schema::probe::Schema;
 use tagline_state::schema::stored_type::StoredType;
 use tagline_state::schema::unreached_parts::Findings;
-use tagline_state::{Data, Grace, SharedStore, Time, View};
+use tagline_state::{CommittedTable, Data, Grace, SharedStore, Time, View};
 
 use crate::api::arrivals::Arrivals;
 use crate::initial_values::InitialGaps;
@@ -244,6 +245,8 @@ pub struct NamedStore {
     pub division: Division,
     /// Whether it is a plain table, whose entries never expire.
     pub is_table: bool,
+    /// Set if lookups can read it.
+    pub(crate) committed: Option<Rc<dyn CommittedTable>>,
 }
 
 impl NamedStore {
@@ -272,6 +275,8 @@ pub struct Graph {
     pub forwards: Vec<Forward>,
     /// The processes whose state can follow its keys to other partitions.
     pub movers: Vec<Mover>,
+    /// The processes that answer for their keys, in all stages.
+    pub(crate) answerers: Vec<answerer::Answerer>,
     /// How many operators rely on forwarding to bring each key's events together, movable or not.
     pub(crate) keyed_by_forwarding: usize,
     /// The stages that have only one task, since events pass through them between two shuffles, or since they
@@ -386,6 +391,7 @@ impl Graph {
             shuffles_before,
             division,
             is_table,
+            committed: None,
         });
     }
 

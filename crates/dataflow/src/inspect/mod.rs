@@ -17,9 +17,9 @@ use crate::task::TaskError;
 
 pub use crate::plan::outline::{Outline, StageOutline};
 pub use explain::{Explanation, InputRange, explain};
-pub use lookup::{CODE_HEADER, FindKeyNormalizer, KeyNormalizer, NO_ENTRY, OTHER_KEY_FORM};
+pub use lookup::{FindKeyNormalizer, KeyNormalizer};
 pub use state::{StateEntry, StateQuery, StateView, state};
-pub use table_replica::{Found, TableReplica, tables};
+pub use table_replica::{TableReplica, tables};
 
 /// How often a changelog is read, if trims keep overtaking the read.
 const READS: usize = 3;

@@ -59,7 +59,7 @@ pub struct StateView {
 pub struct StateEntry {
     /// The name that the job gave its state.
     pub store: String,
-    /// The task that has it, unless a node has answered from its copy.
+    /// The task that has it, unless it comes from a lookup.
     pub task: Option<String>,
     /// Its key.
     pub key: Box<RawValue>,

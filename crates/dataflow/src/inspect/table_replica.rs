@@ -13,16 +13,16 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tagline_log::{Position, Slice, Stamp, Tag};
-use tagline_metadata::Job;
+use tagline_log::{Slice, Stamp, Tag};
+use tagline_metadata::{Job, LookupResult};
 use tagline_state::UntypedTable;
 use tagline_state::encoding::partition_hash;
-use tagline_state::schema::facts::{escaped, states, values_of};
-use tagline_state::schema::shape::Shape;
+use tagline_state::schema::facts::{escaped, states};
 use tagline_state::schema::untyped::UntypedValue;
 
 use super::InspectError;
 use crate::evolution::TablePlaces;
+use crate::lookup::TableShape;
 use crate::plan::PlannedJob;
 use crate::task::{ForwardingStore, HandoverStore, StoreReader};
 
@@ -34,19 +34,9 @@ pub fn tables(job: &Job) -> Vec<&str> {
     all.iter().filter(|state| state.kind == "a table").map(|state| state.name).collect()
 }
 
-/// A key's committed value.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Found {
-    /// The value as JSON.
-    pub json: String,
-    /// The position of the last marker of its task that the copy has.
-    pub position: Position,
-}
-
 /// Its tasks are numbered from zero within their stage. During a rescale the old ones follow.
 pub struct TableReplica {
-    keys: Shape,
-    values: Shape,
+    shape: TableShape,
     /// Each task's number, by its changelog.
     numbers: FxHashMap<Tag, usize>,
     tasks: Vec<(StoreReader, Vec<UntypedTable>)>,
@@ -71,32 +61,14 @@ struct TaskHandover {
 impl TableReplica {
     /// An empty copy of the table with this name.
     pub fn new(job: &Arc<Job>, name: &str) -> Result<Self, InspectError> {
-        let (shape, name) = (&job.plan.release.shape, &escaped(name));
-        let namesakes = Vec::from_iter(states(shape).into_iter().filter(|it| it.name == name));
-        let needs_code = |why| Err(InspectError::NeedsCode(format!("state \"{name}\" {why}")));
-        let state = match namesakes[..] {
-            [] => {
-                let (job, tables) = (&job.plan.name, tables(job));
-                let reason =
-                    format!("job {job} has no state \"{name}\"; its tables are {tables:?}");
-                return Err(InspectError::Unknown(reason));
-            }
-            [state] if tables(job).contains(&state.name) => state,
-            [_] => return needs_code("is not a table"),
-            _ => return needs_code("shares its name with another"),
-        };
-        let keys = Shape::of_subject(shape, &format!("state \"{name}\" key"));
-        let values = Shape::of_subject(shape, &values_of(name));
-        if keys.path_to_opaque().or(values.path_to_opaque()).is_some() {
-            return needs_code("has a type that contains itself, or is deserialized by hand");
-        }
+        let shape = TableShape::new(job, name)?;
+        let (stage, name) = (shape.stage, &escaped(name));
         let (planned, places) =
-            (PlannedJob::new(job.clone())?, TablePlaces::new(job, name, values.clone())?);
+            (PlannedJob::new(job.clone())?, TablePlaces::new(job, name, shape.values.clone())?);
         let (numbers, tasks, handovers) = Default::default();
         let likely_owners = vec![0; LIKELY_OWNERS];
         let mut replica = Self {
-            keys,
-            values,
+            shape,
             numbers,
             tasks,
             handovers,
@@ -105,9 +77,9 @@ impl TableReplica {
             memory_bytes: 0,
             has_moved_state: false,
         };
-        let old = planned.ancestry.iter().map(|it| (&*it.old, &it.children[state.stage][..]));
+        let old = planned.ancestry.iter().map(|it| (&*it.old, &it.children[stage][..]));
         for (generation, children) in [(&planned, &[][..])].into_iter().chain(old) {
-            for (number, index) in generation.layout.stages[state.stage].indexes().enumerate() {
+            for (number, index) in generation.layout.stages[stage].indexes().enumerate() {
                 let (forwarding, tag) = (ForwardingStore::new(), generation.changelog(index));
                 let (changelog, tables) = places.of_task(generation, index, forwarding.store());
                 let store = HandoverStore::new(&generation.job);
@@ -193,18 +165,14 @@ impl TableReplica {
         self.memory_bytes
     }
 
-    /// The stored form of a key: a string or a number as it is, or else JSON. Other text may still
-    /// name a key, as `10.0.0.1` does an `IpAddr`, but only the job's code can tell.
-    pub fn encode_key(&self, text: &str) -> Result<Vec<u8>, InspectError> {
-        let refusal =
-            || format!("{text:?} is not how this table stores its keys, which is as {}", self.keys);
-        self.keys.encode_key(text).ok_or_else(|| InspectError::NeedsCode(refusal()))
+    /// The stored form of a key, or the result if its text has none.
+    pub fn encode_key(&self, text: &str) -> Result<Vec<u8>, LookupResult> {
+        self.shape.encode_key(text)
     }
 
-    /// The answer for a key that no task has.
-    pub fn not_found(&self) -> Result<Option<Found>, InspectError> {
-        let why = "that is not how this table stores any of its keys, which are bytes that only the job can make of text";
-        if self.keys.has_bytes() { Err(InspectError::NeedsCode(why.into())) } else { Ok(None) }
+    /// The result for a key that no task has.
+    pub fn not_found(&self) -> LookupResult {
+        self.shape.not_found()
     }
 
     /// A task that has an entry for the key, so far.
@@ -219,7 +187,7 @@ impl TableReplica {
     }
 
     /// That task's entry for the key.
-    pub fn get(&mut self, task: usize, key: &[u8]) -> Result<Option<Found>, InspectError> {
+    pub fn get(&mut self, task: usize, key: &[u8]) -> Result<Option<LookupResult>, InspectError> {
         if !self.is_current(task) {
             return Ok(None);
         }
@@ -233,9 +201,9 @@ impl TableReplica {
             }
         };
         let mut json = Vec::new();
-        self.values.take_as_json(&mut &bytes[..], &mut json)?;
+        self.shape.values.take_as_json(&mut &bytes[..], &mut json)?;
         let json = String::from_utf8(json).expect("JSON is UTF-8");
-        Ok(Some(Found { json, position: reader.position }))
+        Ok(Some(LookupResult::Found { json, position: reader.position }))
     }
 }
 

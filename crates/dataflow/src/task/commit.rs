@@ -35,6 +35,8 @@ pub(super) struct CommitPolicy {
     pub is_forced: bool,
     /// A commit is due even if nothing has changed.
     pub is_wanted: bool,
+    /// A lookup waits for the next commit.
+    is_awaited: bool,
 }
 
 impl CommitPolicy {
@@ -49,7 +51,14 @@ impl CommitPolicy {
             is_opening: false,
             is_forced: false,
             is_wanted: false,
+            is_awaited: false,
         }
+    }
+
+    /// Has the next commit made without the delay of mere progress.
+    pub fn hurry(&mut self, now: Duration) {
+        self.changed_at.get_or_insert(now);
+        self.is_awaited = true;
     }
 }
 
@@ -78,6 +87,7 @@ impl Task {
     pub fn saved(&mut self, position: Position) {
         self.markers.saved(position, &mut self.changelog);
         self.pages.note_saved(position);
+        self.asked_tables.note_saved(self.markers.committed_to());
         let phase = if self.lanes[0].stage == 0 { Phase::FirstStage } else { Phase::LaterStage };
         self.meter.note_saved(position.stamp, phase, |place| self.markers.is_saved_to(place));
     }
@@ -105,7 +115,8 @@ impl Task {
         }
         let CommitPolicy { interval, next_commit, next_watermark, changed_at, .. } = self.cadence;
         let is_starting = !self.cadence.has_committed && self.has_backlog();
-        let is_prompt = interval.is_some() || is_starting || !self.step.outbox.is_empty();
+        let is_awaited = self.cadence.is_awaited || !self.step.outbox.is_empty();
+        let is_prompt = interval.is_some() || is_starting || is_awaited;
         let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
         let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
         let progress = self.forwarding.as_ref().and_then(Forwarding::commit_due);
@@ -137,7 +148,7 @@ impl Task {
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
         (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
-        cadence.has_committed = true;
+        (cadence.has_committed, cadence.is_awaited) = (true, false);
         if self.may_announce() {
             self.readers.iter_mut().for_each(|it| it.announce(now, &self.lanes, &mut outputs));
         }

@@ -153,6 +153,10 @@ pub(super) struct Markers {
     undelivered: VecDeque<Part>,
     /// The place after the last marker that is known to be saved.
     saved_to: u64,
+    /// That marker's position.
+    last_saved: Position,
+    /// Every commit that starts before this place is saved whole.
+    committed_to: u64,
     /// Each marker that has been handed out and is not known to be saved: its kind, the length of its
     /// slice for the changelog, and that of all its slices.
     in_flight: VecDeque<(u8, u64, u64)>,
@@ -179,6 +183,8 @@ impl Markers {
             staged: None,
             undelivered: VecDeque::new(),
             saved_to: 0,
+            last_saved: Position::default(),
+            committed_to: 0,
             in_flight: VecDeque::new(),
             window_bytes: 0,
             queued: VecDeque::new(),
@@ -207,6 +213,14 @@ impl Markers {
 
     pub fn is_saved_to(&self, place: u64) -> bool {
         self.saved_to >= place
+    }
+
+    pub fn last_saved(&self) -> Position {
+        self.last_saved
+    }
+
+    pub fn committed_to(&self) -> u64 {
+        self.committed_to
     }
 
     pub fn has_queued(&self) -> bool {
@@ -284,7 +298,7 @@ impl Markers {
                 self.checkpoints.push_front((place, position));
             }
         }
-        (self.instance, self.staged) = (instance, None);
+        (self.instance, self.staged, self.committed_to) = (instance, None, self.saved_to);
         for output in std::mem::take(&mut self.undelivered) {
             self.queue(self.begin(DELIVERED, &[]), [output]);
         }
@@ -363,7 +377,10 @@ impl Markers {
         if matches!(kind, WHOLE | LAST) {
             changelog.note_saved(self.commit_start.0, self.commit_start.1, position.stamp);
         }
-        self.saved_to += bytes;
+        (self.saved_to, self.last_saved) = (self.saved_to + bytes, position);
+        if !matches!(kind, FIRST | MIDDLE) {
+            self.committed_to = self.saved_to;
+        }
     }
 
     /// How far the tag can be trimmed, and on which home, without losing anything from `place` on.

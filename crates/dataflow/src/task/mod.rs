@@ -24,6 +24,7 @@ mod inputs;
 mod lazy_restore;
 mod log_time;
 mod lookahead;
+mod lookups;
 mod marker;
 mod meter;
 mod offset_reader;
@@ -67,6 +68,7 @@ use forwarding::Forwarding;
 use handover::Handover;
 use holds::HoldTracker;
 use inputs::{Input, Inputs};
+use lookups::AskedTables;
 use marker::Markers;
 use meter::Meter;
 use operator_chain::OperatorChain;
@@ -81,6 +83,7 @@ pub(crate) use archives::is_archive;
 pub(crate) use forwarding::ForwardingStore;
 pub(crate) use handover::HandoverStore;
 pub use holds::HoldsAndTrims;
+pub use lookups::OpenQuestion;
 pub use offset_reader::OffsetReader;
 pub(crate) use store_reader::StoreReader;
 pub use truncation_check::TruncationCheck;
@@ -115,6 +118,7 @@ pub struct Task {
     catch_up: CatchUp,
     probation: ClockJumpCheck,
     meter: Meter,
+    asked_tables: AskedTables,
     /// See [`Task::outputs`].
     outputs: u64,
     /// The record at which the last instance failed. What comes before it is committed first.
@@ -258,6 +262,7 @@ impl Task {
             catch_up: CatchUp::default(),
             probation: ClockJumpCheck::default(),
             meter: Meter::default(),
+            asked_tables: AskedTables::default(),
             outputs: 0,
             suspect: None,
             reading_lane: None,

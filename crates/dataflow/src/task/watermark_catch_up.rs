@@ -45,6 +45,7 @@ impl Task {
         let last_look = self.catch_up.last_look.replace(now).unwrap_or(now);
         let elapsed = now.saturating_sub(last_look).min(MAX_GAP);
         self.pinning.pass_time(now);
+        self.asked_tables.forget_idle(now);
         // While the log does not answer, a partition only seems quiet.
         let end = std::mem::replace(&mut self.catch_up.changelog_end, self.markers.end());
         let may_rise = self.markers.is_saved_to(end) && !self.step.is_deferring();

@@ -89,6 +89,8 @@ fn check(query: &str, key: Option<&str>, answer: impl Fn(&[Event], &[Event]) -> 
         if let Some(Written { key: Some(key), value, is_deletion, .. }) = records.last() {
             let found =
                 scheduler.job().look_up::<String>("r", str::from_utf8(key).unwrap()).unwrap();
+            let from_task = scheduler.job().look_up_in_tasks("r", str::from_utf8(key).unwrap());
+            assert_eq!(from_task.as_ref(), Ok(&found));
             assert_eq!(found.map(String::into_bytes).as_ref(), (!is_deletion).then_some(value));
         }
         assert_eq!(contents(records), expected, "seed {seed}");

@@ -1,31 +1,41 @@
-//! Asking a node for one key of some tables, over HTTP.
+//! Asking a node about one key.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use futures::TryFutureExt;
-use futures::future::try_join;
-use http_body_util::{BodyExt, Empty};
-use hyper::body::Bytes;
-use hyper::client::conn::http1;
-use hyper::header::{CONNECTION, HOST};
-use hyper::{Request, Response, StatusCode};
-use hyper_util::rt::TokioIo;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use anyhow::{anyhow, bail};
 use serde_json::value::{RawValue, to_raw_value};
-use tagline_dataflow::inspect::{CODE_HEADER, NO_ENTRY, OTHER_KEY_FORM, StateEntry, StateView};
+use tagline_dataflow::inspect::{StateEntry, StateView};
 use tagline_log::Position;
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tagline_metadata::protocol::{Reply, Request, decode, encode};
+use tagline_metadata::{Admin, LookupReply, LookupRequest, LookupResult, LookupSubject};
 
-const TIMEOUT: Duration = Duration::from_secs(2);
+/// How many nodes are tried, if they give no reply.
+const ATTEMPTS: usize = 4;
 
-/// The key's entries, and the last of their positions. None if the node cannot say.
+/// The JSON that the process which [answers](crate::State::answers) under this name gives for a key.
+pub async fn ask(admin: &Admin, job: &str, name: &str, key: &str) -> anyhow::Result<String> {
+    match get(admin, job, LookupSubject::Process(name.into()), key).await? {
+        LookupResult::Found { json, .. } => Ok(json),
+        LookupResult::NoEntry => bail!("{name} has no entry for {key:?}"),
+        LookupResult::OtherKeyForm(why) => bail!(why),
+    }
+}
+
+/// The key's entries, and the last of their positions. None if no node can say.
 pub(super) async fn look_up(
-    address: &str,
+    admin: &Admin,
     job: &str,
     tables: &[&str],
     key: &str,
+) -> Option<StateView> {
+    let get = async |table: &str, key: &str| {
+        get(admin, job, LookupSubject::Table(table.into()), key).await.ok()
+    };
+    gather(tables, key, get).await
+}
+
+async fn gather(
+    tables: &[&str],
+    key: &str,
+    get: impl AsyncFn(&str, &str) -> Option<LookupResult>,
 ) -> Option<StateView> {
     let mut view = StateView { position: Position::default(), entries: Vec::new() };
     // A string may be typed with the quotes that `job state` shows it in.
@@ -34,18 +44,10 @@ pub(super) async fn look_up(
     let wanted = Vec::from_iter(keys.flat_map(|key| tables.iter().map(move |&it| (it, key))));
     let mut is_unsure = false;
     for (table, key) in wanted {
-        let response = timeout(TIMEOUT, get(address, [job, table, key])).await.ok()?.ok()?;
-        let code = response.headers().get(CODE_HEADER).and_then(|it| it.to_str().ok());
-        is_unsure |= code == Some(OTHER_KEY_FORM);
-        match (response.status(), code) {
-            (StatusCode::OK, _) => {}
-            (_, Some(NO_ENTRY | OTHER_KEY_FORM)) => continue,
-            _ => return None,
-        }
-        let mut fields: BTreeMap<&str, Box<RawValue>> =
-            serde_json::from_slice(response.body()).ok()?;
-        let position = fields.get("position")?.get().trim_matches('"').parse().ok()?;
-        let (key, value) = (to_raw_value(key).ok()?, fields.remove("value")?);
+        let result = get(table, key).await?;
+        is_unsure |= matches!(result, LookupResult::OtherKeyForm(_));
+        let LookupResult::Found { json, position } = result else { continue };
+        let (key, value) = (to_raw_value(key).ok()?, RawValue::from_string(json).ok()?);
         view.position = view.position.max(position);
         view.entries.push(StateEntry {
             store: table.into(),
@@ -58,44 +60,48 @@ pub(super) async fn look_up(
     (!is_unsure || !view.entries.is_empty()).then_some(view)
 }
 
-async fn get(address: &str, path: [&str; 3]) -> anyhow::Result<Response<Bytes>> {
-    let [job, table, key] = path.map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
-    let socket = TcpStream::connect(address).await?;
-    let request = Request::get(format!("/api/jobs/{job}/state/{table}/{key}"))
-        // A node on loopback refuses most names.
-        .header(HOST, socket.peer_addr()?.to_string())
-        .header(CONNECTION, "close")
-        .body(Empty::<Bytes>::new())?;
-    let (mut sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
-    let answer = sender.send_request(request).and_then(async |response| {
-        let (head, body) = response.into_parts();
-        Ok(Response::from_parts(head, body.collect().await?.to_bytes()))
-    });
-    Ok(try_join(answer, connection).await?.0)
+async fn get(
+    admin: &Admin,
+    job: &str,
+    subject: LookupSubject,
+    key: &str,
+) -> anyhow::Result<LookupResult> {
+    let request =
+        encode(&Request::Lookup(LookupRequest::Get { job: job.into(), subject, key: key.into() }));
+    let client = admin.client();
+    let nodes = Vec::from_iter(client.topology().await.nodes.keys().copied());
+    let leader = client.presumed_leader(tagline_log::ShardId::CONTROL).await;
+    let mut why = "no node answers; see `tagline status`";
+    for node in leader.into_iter().chain(nodes).take(ATTEMPTS) {
+        match client.ask(node, request.clone()).await.ok().and_then(|reply| decode(&reply)) {
+            Some(Reply::Lookup(LookupReply::Result(result))) => {
+                return result.map_err(|why| anyhow!(why));
+            }
+            Some(_) => {
+                why = "this needs every node to be upgraded, and then `tagline upgrade finish`"
+            }
+            None => {}
+        }
+    }
+    bail!(why)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader, Write};
-    use std::net::TcpListener;
-
     use super::*;
 
     #[tokio::test]
     async fn a_table_whose_keys_are_of_another_type_hides_no_other_tables_entry() {
-        let node = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = node.local_addr().unwrap().to_string();
-        let unfit = "HTTP/1.0 501\r\ntagline-code: other-key-form\r\n\r\n";
-        let found = "HTTP/1.0 200\r\n\r\n{\"value\":7,\"position\":\"1.1\"}";
-        std::thread::spawn(move || {
-            for answer in [unfit, found, unfit] {
-                let mut socket = node.accept().unwrap().0;
-                BufReader::new(&socket).lines().map(Result::unwrap).find(String::is_empty);
-                socket.write_all(answer.as_bytes()).unwrap();
-            }
-        });
-        let view = look_up(&address, "job", &["by number", "by name"], "acme").await.unwrap();
+        let get = async |table: &str, _: &str| {
+            Some(match table {
+                "by name" => {
+                    LookupResult::Found { json: "7".into(), position: Position::default() }
+                }
+                _ => LookupResult::OtherKeyForm(String::new()),
+            })
+        };
+        let view = gather(&["by number", "by name"], "acme", get).await.unwrap();
         assert_eq!(view.entries[0].store, "by name");
-        assert!(look_up(&address, "job", &["by number"], "acme").await.is_none());
+        assert!(gather(&["by number"], "acme", get).await.is_none());
     }
 }

@@ -26,6 +26,7 @@ use tagline_worker::process::watchdog::runtime;
 use crate::Definition;
 
 pub use config::parse_with_config;
+pub use lookup::ask;
 #[doc(hidden)]
 pub use outputs::{Command as ClaimingCommand, OutputClaim};
 pub use rescale::RescaleArgs;
@@ -93,7 +94,7 @@ fn run(Cli { cluster, logs, command }: Cli, definitions: &[Definition]) -> anyho
             }
             Command::State(args) => {
                 let admin = cluster.connect().await?;
-                println!("{}", args.show(&cluster, &admin, definitions, |_, _| None).await?);
+                println!("{}", args.show(&admin, definitions, |_, _| None).await?);
                 Ok(())
             }
             Command::Upgrade(args) => {

@@ -4,7 +4,6 @@ use anyhow::Context;
 use tagline_dataflow::inspect::{self, FindKeyNormalizer, StateEntry, StateQuery, StateView};
 use tagline_log::Position;
 use tagline_metadata::Admin;
-use tagline_security::ClusterArg;
 
 use super::lookup::look_up;
 use crate::Definition;
@@ -35,7 +34,6 @@ impl StateArgs {
     /// Reads the state of a job whose kind is among `definitions`, and gives it as text.
     pub async fn show(
         self,
-        cluster: &ClusterArg,
         admin: &Admin,
         definitions: &[Definition],
         find_normalizer: FindKeyNormalizer,
@@ -65,9 +63,8 @@ impl StateArgs {
         }
         if let (Some(key), None, None) = (&key, &stage, at)
             && (state.is_some() || find(Some(code.version)).is_none())
-            && !(tables.is_empty() || cluster.is_secured())
-            && let Some(address) = cluster.contact()?.addresses.split(',').next()
-            && let Some(view) = look_up(address, &name, &tables, key).await
+            && !tables.is_empty()
+            && let Some(view) = look_up(admin, &name, &tables, key).await
             // A key that no table has may still be in a window or a map.
             && (state.is_some() || !view.entries.is_empty())
         {

@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use tagline_dataflow::inspect::InspectError;
 use tagline_state::UnnamedFile;
 use tagline_stream::{
-    Budget, Data, Definition, Job, Memory, Rehearsal, Sink, Sizes, Source, Stream,
+    Budget, Data, Definition, Job, Keyed, Memory, Out, Partitioner, Process, Rehearsal, Sink,
+    Sizes, Source, Stream, Table,
 };
 
 use crate::rehearse;
@@ -53,8 +54,11 @@ fn send(job: &mut Rehearsal, numbers: std::ops::Range<u32>) {
     job.run();
 }
 
-fn get(job: &Rehearsal, table: &str, key: &str) -> Option<Value> {
-    job.look_up(table, key).unwrap()
+/// What a copy on a node and the running tasks both give.
+fn get(job: &mut Rehearsal, table: &str, key: &str) -> Option<Value> {
+    let value = job.look_up(table, key).unwrap();
+    assert_eq!(job.look_up_in_tasks(table, key).unwrap(), value, "{table}[{key}]");
+    value
 }
 
 #[test]
@@ -72,17 +76,20 @@ fn a_table_of_any_stage_is_read_in_any_layout_and_across_upgrades_even_where_it_
         send(&mut job, 0..50);
         job.send("numbers", "0", &0);
         for (number, count) in [(0, 2), (49, 2), (50, 1), (199, 1)] {
-            assert_eq!(get(&job, "local", &number.to_string()), Some(json!(count)));
-            assert_eq!(get(&job, "seen", &format!("key/{number}")), Some(json!({"count": count})));
+            assert_eq!(get(&mut job, "local", &number.to_string()), Some(json!(count)));
+            assert_eq!(
+                get(&mut job, "seen", &format!("key/{number}")),
+                Some(json!({"count": count}))
+            );
         }
-        assert_eq!(get(&job, "seen", "key/200"), None);
+        assert_eq!(get(&mut job, "seen", "key/200"), None);
 
         job.upgrade(Definition::new("test", |job| _ = noted(job)).version(2)).unwrap();
         send(&mut job, 1..2);
-        assert_eq!(get(&job, "seen", "key/1"), Some(json!({"note": "new", "count": 3})));
-        assert_eq!(get(&job, "seen", "key/60"), Some(json!({"note": null, "count": 1})));
+        assert_eq!(get(&mut job, "seen", "key/1"), Some(json!({"note": "new", "count": 3})));
+        assert_eq!(get(&mut job, "seen", "key/60"), Some(json!({"note": null, "count": 1})));
         job.roll_back().unwrap();
-        assert_eq!(get(&job, "seen", "key/1"), Some(json!({"count": 3})));
+        assert_eq!(get(&mut job, "seen", "key/1"), Some(json!({"count": 3})));
 
         let with_sums = |job: &mut Job| {
             let _: Stream<()> =
@@ -102,8 +109,8 @@ fn a_table_of_any_stage_is_read_in_any_layout_and_across_upgrades_even_where_it_
         job.upgrade(Definition::new("test", with_sums).version(3)).unwrap();
         job.upgrade(Definition::new("test", with_more).version(4)).unwrap();
         send(&mut job, 0..6);
-        assert_eq!(get(&job, "sums", "true"), Some(json!(6)));
-        assert_eq!(get(&job, "last", "5"), Some(json!(9)));
+        assert_eq!(get(&mut job, "sums", "true"), Some(json!(6)));
+        assert_eq!(get(&mut job, "last", "5"), Some(json!(9)));
     }
 }
 
@@ -117,7 +124,7 @@ fn what_only_the_jobs_code_can_read_is_refused_and_never_guessed() {
     };
     job.upgrade(Definition::new("test", converted).version(2)).unwrap();
     send(&mut job, 1..2);
-    assert_eq!(get(&job, "seen", "key/1"), Some(json!(-2)));
+    assert_eq!(get(&mut job, "seen", "key/1"), Some(json!(-2)));
     let refusal = |table, key| job.look_up::<Value>(table, key).unwrap_err();
     assert!(matches!(refusal("seen", "key/0"), InspectError::NeedsCode(_)));
     assert!(matches!(refusal("windows", "0"), InspectError::NeedsCode(_)));
@@ -144,6 +151,73 @@ fn a_key_that_is_stored_as_bytes_is_not_denied() {
     };
     let mut job = rehearse(define, 1, 1);
     send(&mut job, 65..66);
-    assert_eq!(get(&job, "counts", "A"), Some(json!(1)));
+    assert_eq!(get(&mut job, "counts", "A"), Some(json!(1)));
     assert!(matches!(job.look_up::<u8>("counts", "[65]"), Err(InspectError::NeedsCode(_))));
+}
+
+/// Remembers the last word of each number.
+struct Words(Table<u32, String>);
+
+impl Process for Words {
+    type Key = u32;
+    type In = u32;
+    type Out = ();
+
+    fn on_event(&mut self, key: &u32, _: u32, _: &mut Out<'_, ()>) {
+        self.0.insert(key, format!("word {key}"));
+    }
+
+    fn prefetch(&mut self, key: &u32, _: &u32) {
+        self.0.prefetch(key);
+    }
+
+    fn prefetch_answer(&mut self, key: &u32) {
+        self.0.prefetch(key);
+    }
+
+    fn answer(&mut self, key: &u32) -> Option<String> {
+        self.0.get(key).map(|word| json!(*word).to_string())
+    }
+}
+
+fn words(keyed: Keyed<u32, u32>) {
+    _ = keyed.process(|state| {
+        state.answers("words");
+        state.divide_by_key();
+        Words(state.table("words").on_demand())
+    });
+}
+
+fn numbers(job: &mut Job) -> Keyed<u32, u32> {
+    job.read(Source::<u32>::json("numbers")).key_by(u32::clone)
+}
+
+#[test]
+fn a_process_answers_in_the_task_that_has_the_key_even_from_state_that_is_only_in_the_log() {
+    let jobs: [fn(&mut Job); 2] =
+        [|job| words(numbers(job)), |job| words(numbers(job).partitioned_by(Partitioner::Crc32))];
+    for (define, (partitions, tasks)) in
+        jobs.into_iter().flat_map(|it| [(it, (1, 1)), (it, (6, 4))])
+    {
+        let cache = Box::new(UnnamedFile::new(std::env::temp_dir()));
+        let memory = Memory::new(Budget::new(usize::MAX), cache, Sizes::TINY, 7);
+        let mut job = rehearse(define, partitions, tasks).with_memory(memory);
+        (0..100).for_each(|tens| send(&mut job, 10 * tens..10 * tens + 10));
+        job.crash();
+        for number in (0..1_100).step_by(37) {
+            let (key, word) =
+                (number.to_string(), (number < 1_000).then(|| format!("word {number}")));
+            assert_eq!(job.ask("words", &key), Ok(word));
+            assert_eq!(get(&mut job, "words", &(number + 5).to_string()).is_some(), number < 995);
+        }
+        assert!(matches!(job.ask::<String>("words", "one"), Err(InspectError::NeedsCode(_))));
+        assert!(matches!(job.ask::<String>("deeds", "1"), Err(InspectError::Unknown(_))));
+    }
+}
+
+#[test]
+fn a_process_whose_keys_could_be_in_any_task_does_not_guess() {
+    let mut job = rehearse(|job| words(numbers(job).already_partitioned()), 2, 2);
+    send(&mut job, 0..4);
+    assert!(matches!(job.ask::<String>("words", "1"), Err(InspectError::Unknown(_))));
 }

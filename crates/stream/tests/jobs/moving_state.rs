@@ -188,6 +188,10 @@ fn refused_lookups(job: &mut Rehearsal, count: u32) -> usize {
                 Err(InspectError::Rescaling) => refusals += 1,
                 found => assert_eq!(found, Ok(Some(count)), "key {key}"),
             }
+            match job.look_up_in_tasks("counts", &key.to_string()) {
+                Err(InspectError::Rescaling) => {}
+                found => assert_eq!(found, Ok(Some(count)), "key {key}, from its task"),
+            }
         }
     }
     refusals

@@ -84,9 +84,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             status => print_jobs(&status.jobs)?,
         },
         Action::Show { name, json } => show(&admin, &name, json).await?,
-        Action::State(state) => {
-            line(state.show(&args.cluster, &admin, JOBS, key_normalizer).await?)?
-        }
+        Action::State(state) => line(state.show(&admin, JOBS, key_normalizer).await?)?,
         Action::Stop { name } => {
             let version = admin.edit(Edit::StopJob(name.clone())).await?;
             timeout(FENCE_PATIENCE, fence_tasks(&admin, &name, version)).await.context(

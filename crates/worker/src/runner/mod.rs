@@ -9,6 +9,7 @@
 //! A takeover fences *first*, and then restores exactly through the last marker before the fence,
 //! so nothing that an earlier instance does can be missed or come later.
 
+mod lookups;
 mod periodic;
 mod rescale;
 mod rollback;
@@ -24,8 +25,8 @@ use std::time::Duration;
 use tagline_batch::Unpacker;
 use tagline_dataflow::Definition;
 use tagline_dataflow::plan::PlannedJob;
-use tagline_dataflow::task::{Origin, Task, TaskError};
-use tagline_log::{Event, Position, Refusal, ShardId, Source, Tag, WriterKey, WriterSpec};
+use tagline_dataflow::task::{OpenQuestion, Origin, Task, TaskError};
+use tagline_log::{Event, NodeId, Position, Refusal, ShardId, Source, Tag, WriterKey, WriterSpec};
 use tagline_metadata::{AssignedTask, Job, Phase, TaskReport};
 use tagline_state::{Memory, Unavailable};
 
@@ -111,6 +112,8 @@ pub(super) struct Runner {
     good_fence: Option<Position>,
     /// How far each input is known to go.
     ends: BTreeMap<(Tag, ShardId), (u64, tagline_log::OffsetGaps)>,
+    /// The questions that its task has yet to answer, each after the node that asks.
+    questions: Vec<(NodeId, OpenQuestion)>,
     pub timeliness: Timeliness,
     report: TaskReport,
     /// When it is next due for a turn, if the worker has set an alarm for that.
@@ -154,6 +157,7 @@ impl Runner {
             job_outputs: Rc::default(),
             good_fence: None,
             ends: BTreeMap::new(),
+            questions: Vec::new(),
             timeliness: Timeliness::Starting,
             report: TaskReport { revision, ..TaskReport::default() },
             alarm: None,
@@ -232,7 +236,8 @@ impl Runner {
                 if self.report.doubted_claim.is_some() && duty != AssignedTask::Standby {
                     fresh.inherit_failure(self);
                 }
-                *self = Self { is_queued: self.is_queued, ..fresh };
+                let questions = std::mem::take(&mut self.questions);
+                *self = Self { is_queued: self.is_queued, questions, ..fresh };
             }
         }
     }
@@ -249,6 +254,8 @@ impl Runner {
 
     fn discard(&mut self, link: &mut TaskSession<'_>) {
         self.task = None;
+        // An answer that waits for a commit must not outlive the instance that would have made that.
+        self.questions.iter_mut().for_each(|(_, open)| open.abandon());
         self.fetcher.close(link);
         self.inheritance.close(link);
         self.hold_transfer.take().into_iter().for_each(|transfer| transfer.close(link));

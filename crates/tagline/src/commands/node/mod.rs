@@ -9,17 +9,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
+use tagline_console::{LookupCall, LookupHost, LookupThread};
 use tagline_controller::startup::Startup;
 use tagline_controller::{Agent, Helpers, InitialNode, default_shards, genesis};
 use tagline_kafka::{Broker, Host, Threads};
 use tagline_log::net::socket::listen;
 use tagline_log::{ClusterId, Identity, Membership, NodeId, OtherProtocol, Topology};
-use tagline_metadata::{Admin, AdminError, Edit, Node, SurveyRequest, WorkerId};
+use tagline_metadata::{Admin, AdminError, Edit, LookupRequest, Node, SurveyRequest, WorkerId};
 use tagline_monitor::HttpServer;
 use tagline_node::{NodeConfig, Tuning};
 use tagline_registry::Registry;
 use tagline_security::{Authenticator, check_exposure};
-use tagline_server::{Server, ServerConfig};
+use tagline_server::{Question, Server, ServerConfig};
 use tagline_store::StoreConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -28,6 +29,8 @@ use startup::{Found, check_address, find_cluster};
 
 /// How many questions may wait for the Kafka broker, and for the schema registry.
 const MAX_WAITING_QUESTIONS: usize = 1024;
+/// Each thread of each worker may have a few calls about lookups on their way.
+const MAX_WAITING_LOOKUP_CALLS: usize = 16_384;
 
 const DEFAULT_NAME: &str = "tagline";
 
@@ -137,8 +140,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let visitors = server.take_visitors().expect("a new server has them");
     let successors = server.successors();
     let (admin, leading, failed) = (Admin::new(client.clone()), server.leading(), server.failed());
-    let lookups =
-        tagline_console::Lookups::start(memory, super::job::key_normalizer, || server.client())?;
+    let (lookups, lookup_calls) = (LookupThread::new(|| server.client())?, divert_lookups(&server));
     let topologies = server.topology();
     let (survey_sender, surveys) = mpsc::channel(MAX_WAITING_QUESTIONS);
     let described = Node { memory_bytes: Some(memory_bytes), ..node.clone() };
@@ -156,6 +158,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         &args.dir,
         schema_requests,
     )?;
+    let lookups = lookups.start(LookupHost {
+        node: id,
+        memory,
+        find_normalizer: super::job::key_normalizer,
+        catalog: agent.catalog(),
+        logged_catalog: agent.logged_catalog(),
+        calls: lookup_calls,
+    })?;
     let console = tagline_console::Host {
         node: id,
         admin: admin.clone(),
@@ -205,6 +215,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     // Tasks move between this process's runtimes with their timers, and would panic if one were shut down.
     crate::exit(outcome)
+}
+
+/// There can be thousands a second, so they do not pass through the controller's thread.
+fn divert_lookups(server: &Server) -> mpsc::Receiver<LookupCall> {
+    let (sender, calls) = mpsc::channel(MAX_WAITING_LOOKUP_CALLS);
+    server.divert_questions(Box::new(move |question| {
+        if !LookupRequest::is_in(&question.body) {
+            return Some(question);
+        }
+        let Question { connection, body, reply, .. } = question;
+        drop(sender.try_send(LookupCall { connection: connection.0, body, reply }));
+        None
+    }));
+    calls
 }
 
 async fn serve_foreigners(

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 
 use tagline_dataflow::inspect::{InspectError, TableReplica};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
+use tagline_metadata::LookupResult;
 
-use super::{Answer, Reply};
+use super::Reply;
 
 struct Lookup {
     key: Vec<u8>,
@@ -44,7 +45,7 @@ impl Rounds {
                 let owner = self.replica.owner(&key);
                 self.queue(Lookup { key, owner, reply });
             }
-            Err(error) => drop(reply.send(Ok(Answer::OtherKeyForm(error.to_string())))),
+            Err(result) => drop(reply.send(Ok(result))),
         }
     }
 
@@ -94,11 +95,8 @@ impl Rounds {
                     self.queue(Lookup { owner: None, ..lookup });
                     continue;
                 }
-                Some(found) => found.map(|it| it.map_or(Answer::NoEntry, Answer::Found)),
-                None => match self.replica.not_found() {
-                    Ok(_) => Ok(Answer::NoEntry),
-                    Err(why) => Ok(Answer::OtherKeyForm(why.to_string())),
-                },
+                Some(found) => found.map(|it| it.unwrap_or(LookupResult::NoEntry)),
+                None => Ok(self.replica.not_found()),
             };
             drop(lookup.reply.send(answer.map_err(Into::into)));
         }
