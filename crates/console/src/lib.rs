@@ -98,6 +98,7 @@ pub fn routes(host: Host) -> Router {
         .route("/api/explain", get(browse::explain))
         .route("/api/jobs/{job}/state/{name}/", get(lookup::state))
         .route("/api/jobs/{job}/state/{name}/{*key}", get(lookup::state))
+        .route("/api/jobs/{job}/{name}", get(lookup::answer))
         .route("/api/jobs/{job}/{name}/{*key}", get(lookup::answer))
         .merge(assets::routes())
         .with_state(console.clone())

@@ -44,6 +44,8 @@ pub enum Subject {
     Shedding,
     /// A job with a join to a table, and windows that an idle timeout closes. Some seeds grow, or rescale.
     Tables,
+    /// Lookups that a job's tasks answer, while they fail, move and are rescaled.
+    Lookups,
     /// A job whose upgrades change what it stores, and are rolled back or finalized at any moment.
     Releases,
     /// One of those jobs, which is given more or fewer tasks again and again.
@@ -135,6 +137,7 @@ impl SeededRun {
                     | Subject::Age
                     | Subject::Shedding
                     | Subject::Tables
+                    | Subject::Lookups
                     | Subject::Retention
                     | Subject::Compaction
                     | Subject::Backup
@@ -171,6 +174,7 @@ impl SeededRun {
             }
             Subject::Shedding => jobs::shedding::play(&mut world),
             Subject::Age => jobs::age::play(&mut world, false),
+            Subject::Lookups => jobs::lookups::play(&mut world),
             Subject::Tables => jobs::tables::play(&mut world),
             Subject::Links => jobs::cut_links::play(&mut world),
             Subject::Retention => retention::play(&mut world),

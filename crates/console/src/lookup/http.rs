@@ -1,6 +1,6 @@
 //! `GET /api/jobs/JOB/state/TABLE/KEY` and `GET /api/jobs/JOB/NAME/KEY`.
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
@@ -21,6 +21,12 @@ pub struct Address {
     key: String,
 }
 
+/// Browsers rewrite a path whose key is `.` or `..`, however that is escaped.
+#[derive(Deserialize)]
+pub struct KeyParameter {
+    key: Option<String>,
+}
+
 /// A key's value in a table.
 pub async fn state(
     State(console): State<Shared>,
@@ -34,8 +40,10 @@ pub async fn state(
 pub async fn answer(
     State(console): State<Shared>,
     principal: Principal,
-    Path(address): Path<Address>,
+    Path(mut address): Path<Address>,
+    Query(KeyParameter { key }): Query<KeyParameter>,
 ) -> Result<Response, Problem> {
+    address.key = key.unwrap_or(address.key);
     get(&console, &principal, LookupSubject::Process(address.name.clone()), &address).await
 }
 

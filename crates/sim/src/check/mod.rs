@@ -63,6 +63,8 @@ pub enum Promise {
     InputOrder,
     /// P4: nothing that a replaced instance of a task made becomes visible.
     NoZombies,
+    /// A lookup gives only committed state, and all that a consumer had read when it was made.
+    Lookups,
     /// No aged timer fires before all that was logged within a grace of the last older event is seen, and a replay fires alike.
     Age,
     /// A record is kept for as long as the limits that were confirmed for its stream say.

@@ -85,10 +85,35 @@ pub(super) struct Entry {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Account {
-    count: u64,
-    total: u64,
+pub(super) struct Account {
+    pub count: u64,
+    pub total: u64,
     ballast: String,
+}
+
+/// Keeps accounts as a `scan` does, and also answers for them.
+struct Ledger<F>(Table<u32, Account>, F);
+
+impl<F: Fn(&mut Account, Noted, &mut Out<'_, Entry>) + 'static> Process for Ledger<F> {
+    type Key = u32;
+    type In = Noted;
+    type Out = Entry;
+
+    fn on_event(&mut self, account: &u32, noted: Noted, out: &mut Out<'_, Entry>) {
+        self.1(&mut self.0.entry(account), noted, out);
+    }
+
+    fn prefetch(&mut self, account: &u32, _: &Noted) {
+        self.0.prefetch(account);
+    }
+
+    fn prefetch_answer(&mut self, account: &u32) {
+        self.0.prefetch(account);
+    }
+
+    fn answer(&mut self, account: &u32) -> Option<String> {
+        serde_json::to_string(&*self.0.get(account)?).ok()
+    }
 }
 
 struct Clerk {
@@ -240,7 +265,15 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     };
     let by_account = if is_ahead { by_account.ahead() } else { by_account };
     let account_of = |entry: &Entry| entry.noted.payment.account.unwrap_or_default();
-    by_account.scan("accounts", post).write(Sink::json(ENTRIES).keyed_by(account_of));
+    let entries = match job.param("answering", false) {
+        true => by_account.process(|state| {
+            state.divide_by_key();
+            state.answers("statements");
+            Ledger(state.table("accounts").on_demand(), post)
+        }),
+        false => by_account.scan("accounts", post),
+    };
+    entries.write(Sink::json(ENTRIES).keyed_by(account_of));
 
     let accounts = accounts.key_by(|&it| it);
     let windows = match partitioner {

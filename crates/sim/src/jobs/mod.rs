@@ -19,6 +19,7 @@ mod growth;
 mod job;
 mod large_cluster;
 pub(crate) mod live_backup;
+pub(crate) mod lookups;
 mod packet_cost;
 mod producer;
 pub(crate) mod recovery;
@@ -82,6 +83,8 @@ pub struct Deployment {
     last_claim: u64,
     /// What workers are told of [`AssignedTasks::job_outputs`].
     job_outputs: BTreeMap<u32, bool>,
+    /// The same for [`AssignedTasks::format`].
+    format: u32,
     /// Set if workers have next to no memory, to the chance of each fault at each use of a cache.
     cache_fault_chance: Option<f64>,
 }
@@ -167,6 +170,7 @@ impl Deployment {
             duties: BTreeMap::new(),
             last_claim: 0,
             job_outputs: BTreeMap::new(),
+            format: 0,
             cache_fault_chance: None,
         }
     }
@@ -264,6 +268,7 @@ impl Deployment {
             jobs: jobs.into_iter().chain(outgoing).collect(),
             asked_at: world.now(),
             job_outputs: self.job_outputs.clone(),
+            format: self.format,
             ..AssignedTasks::default()
         };
         world.client(worker).news = Some(duties);

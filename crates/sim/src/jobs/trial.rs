@@ -150,6 +150,7 @@ pub(super) struct Manager {
     pub deployment: Deployment,
     /// How often it does something, as a share of its chances.
     zeal: f64,
+    pub hangs_threads: bool,
     /// When each frozen worker wakes. It hears nothing until some time after that.
     frozen: BTreeMap<WorkerId, Duration>,
 }
@@ -161,7 +162,7 @@ impl Manager {
             deployment.assign(task, workers[world.rng.random_range(0..WORKERS)]);
         }
         let zeal = [0.005, 0.02, 0.1][world.rng.random_range(0..3)];
-        Self { deployment, zeal, frozen: BTreeMap::new() }
+        Self { deployment, zeal, hangs_threads: true, frozen: BTreeMap::new() }
     }
 
     /// Wakes every worker that is frozen, and meddles no more.
@@ -195,7 +196,7 @@ impl Manager {
                 self.frozen.insert(worker, now + world.up_to(ms(3000)));
                 self.relieve(world, worker);
             }
-            6 => {
+            6 if self.hangs_threads => {
                 let time = world.up_to(ms(4000));
                 self.deployment.hang(world, worker, task, time);
                 if world.rng.random() {

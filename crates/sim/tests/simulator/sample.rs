@@ -174,6 +174,11 @@ fn a_job_keeps_every_promise_when_only_age_holds_its_state() {
 }
 
 #[test]
+fn a_lookup_gives_committed_state_that_is_behind_no_consumer() {
+    passes_and_reaches(Subject::Lookups, 4, &["replaced by a later instance"]);
+}
+
+#[test]
 fn a_join_to_a_table_and_an_idle_timeout_follow_the_logs_order() {
     passes_and_reaches(Subject::Tables, 4, &["replaced by a later instance"]);
 }
