@@ -153,7 +153,7 @@ mod tests {
     fn lookups_are_told_from_other_requests_by_their_first_bytes() {
         let poll = LookupRequest::Poll { tasks: Vec::new(), answers: Vec::new() };
         assert!(LookupRequest::is_in(&encode(&Request::Lookup(poll))));
-        let name = crate::SchemaName::Id(crate::SchemaId::Id(1));
+        let name = crate::SchemaName::Id(tagline_schema::SchemaId::Id(1));
         let schema = Request::Schema(crate::SchemaQuery { name, user: None, logged_ms: None });
         for other in [Request::Catalog, Request::SightingsFor("ann".into()), schema] {
             assert!(!LookupRequest::is_in(&encode(&other)));
