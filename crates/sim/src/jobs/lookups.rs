@@ -254,6 +254,9 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
         Vec::from_iter(world.client(deployment.consumer).output.entries.values().copied());
     let current = Deployment { former_jobs: Vec::new(), ..deployment.clone() };
     let mut results = askers.results(world);
+    for (lookup, _) in results.iter().filter(|it| it.0.least > 0) {
+        world.mark(deployment.consumer, "lookups: answered amid faults", format!("{lookup:?}"));
+    }
     for wanted in
         [Wanted::Account(0), Wanted::Statement(0), Wanted::Seen(0), Wanted::Seen(u32::MAX)]
     {

@@ -175,7 +175,11 @@ fn a_job_keeps_every_promise_when_only_age_holds_its_state() {
 
 #[test]
 fn a_lookup_gives_committed_state_that_is_behind_no_consumer() {
-    passes_and_reaches(Subject::Lookups, 4, &["replaced by a later instance"]);
+    passes_and_reaches(
+        Subject::Lookups,
+        4,
+        &["replaced by a later instance", "lookups: answered amid faults"],
+    );
 }
 
 #[test]
