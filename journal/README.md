@@ -24,6 +24,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [sql-against-flink](sql-against-flink.md) | Generated expressions are compared with Flink's recorded answers. | Fixing differences one report at a time had left eleven more. |
 | [two-running-formats](two-running-formats.md) | A build opens every release's data, and runs beside only the one before it. | 29 branches kept the faults of format 20 alive. |
 | [ci-queue](ci-queue.md) | CI is one queue, and its seeds follow from the code. | It took 36 minutes, and one change of timing in seven failed it by chance. |
+| [refused-on-another-machine](refused-on-another-machine.md) | A worker starts at once, queues of calls are long, and CI reports on its machine. | A commit that had passed CI failed it elsewhere. |
 | [no-mesh](no-mesh.md) | Up to 128 nodes, each leads. Nodes ask a few neighbours, and close unused connections. | Among 100 idle nodes, each had 254 connections, and now has 14. |
 | [detecting-once](detecting-once.md) | A new controller and a new reader build on the timeout that Raft has sat out. | A dark rack's tasks waited for three timeouts in a row. |
 | [paused-machines](paused-machines.md) | A process whose timers fire far later than its peers' loses its work. | A machine under a CPU quota kept its tasks for 17 s, or for ever. |

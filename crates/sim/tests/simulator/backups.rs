@@ -8,9 +8,12 @@ use tagline_backup::{
 };
 use tagline_log::{
     ClusterIdentity, Command, NodeId, Position, PublishItem, ReadSpec, ShardId, Stamp, Tag,
+    WriterId, WriterSpec,
 };
 use tagline_metadata::{Catalog, Change, Edit};
-use tagline_sim::{BackupClient, ClientId, RecordingClient, Shape, SharedHistory, Stop, World, ms};
+use tagline_sim::{
+    BackupClient, Bug, ClientId, RecordingClient, Shape, SharedHistory, Stop, World, ms,
+};
 use tagline_store::{MemoryDisk, StoreConfig};
 
 use crate::full_disks::{bulk, pour};
@@ -183,6 +186,38 @@ fn a_backup_has_no_published_record_without_one_that_was_acknowledged_before_it_
         stage.kill(client);
     }
     stage.finish();
+}
+
+/// How many backups have a consumer's commit and lack the row that it is about. The commit's shard passes the cut last.
+fn commits_without_their_rows(bug: Option<Bug>) -> usize {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 2, replicas: 3 }, bug);
+    let (far, job) = (ShardId(1), stage.writer(HOME));
+    let coordinator =
+        stage.open(WriterSpec { id: WriterId(101), home: far, claim: 1, reserved: true });
+    let commits = Tag::local(far, 101, 0);
+    let is_torn = |&steps: &u32| {
+        let (files, leader) = (MemoryFiles::new(1), stage.leader(far).unwrap());
+        let client =
+            stage.launch(|it, seed| BackupClient::new(it, seed, &files, BackupClient::OPTIONS));
+        (0..steps).for_each(|_| stage.step());
+        stage.cut(client, leader);
+        stage.run_for(ms(10));
+        stage.save(job, ORDERS);
+        let commit = stage.append(coordinator, commits);
+        stage.run_for(ms(20));
+        stage.heal();
+        let backup = stage.await_backup(client).unwrap();
+        stage.kill(client);
+        stage.outcome(commit);
+        backup.end_offset(commits) > backup.end_offset(ORDERS)
+    };
+    (0..300).step_by(4).filter(is_torn).count()
+}
+
+#[test]
+fn a_backup_has_no_commit_of_a_row_that_it_lacks_but_would_if_it_cut_by_position_alone() {
+    assert_eq!(commits_without_their_rows(None), 0);
+    assert!(commits_without_their_rows(Some(Bug::CutsThroughCommits)) > 2);
 }
 
 #[test]

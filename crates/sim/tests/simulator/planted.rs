@@ -163,6 +163,7 @@ fn a_weak_fence_makes_a_zombies_output_visible() {
 fn a_cut_by_position_alone_has_offsets_committed_for_rows_that_it_lacks() {
     let bug = Some(Bug::CutsThroughCommits);
     let trial = |seed| SeededRun { subject: Subject::Backup, bug, ..SeededRun::new(seed) };
-    let mut breaches = (0..300).flat_map(|seed| trial(seed).run().breaches);
+    // About one seed in 150 shows it, and the search ends at the first. `backups.rs` has the scene as a script.
+    let mut breaches = (0..2000).flat_map(|seed| trial(seed).run().breaches);
     assert!(breaches.any(|breach| breach.story.contains("is committed, not made")));
 }
