@@ -104,5 +104,3 @@ Its tests compare it with `serde_json` at each width of register, on edited rand
 - **zstd** stores a bid in 303 bytes where lz4 takes 511, in batches of 14. It took 3.2 µs to compress and 1.2 to read, so a producer should choose it, and not the broker.
 - **Templates with optional fields** might halve the bytes, and spare tasks both lz4 and JSON. They need a new form of batch. Since the disk is the limit, they are the next thing to try.
 - **Keeping a small batch's records from its validation to its merge** would save 0.25 µs for each impression, and need a new account of memory.
-
-[A read window that grows with its task's rate](growing-read-window.patch) showed no gain at 34 MB/s a task. It may matter above 50 MB/s.

@@ -19,7 +19,7 @@ use super::schema_fetch::SchemaFetch;
 use super::start_offset_check::StartOffsetCheck;
 use super::task_session::TaskSession;
 
-/// What each shard may send a feed ahead of its processing. Beyond that, lag stays in the log.
+/// What each shard may send a feed ahead of its processing, unless the task takes more in 200 ms. Beyond that, lag stays in the log.
 const WINDOW_BYTES: usize = 512 << 10;
 /// The packets a second that all senders of a shuffle together may push to one thread. A packet can
 /// cost a small machine 50 µs, so this leaves it most of a core for the events in them.
@@ -310,6 +310,7 @@ fn spec(link: &TaskSession<'_>, task: &Task, feed: InputGroup) -> ReadSpec {
         tag_starts: tag_starts.unwrap_or_else(|| task.announcement_starts(feed).collect()),
         order,
         window_bytes: WINDOW_BYTES,
+        may_window_grow: true,
         push_interval,
         barrier_tag: task.barrier_tag(feed),
         ..ReadSpec::new(tags)

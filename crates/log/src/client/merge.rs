@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::moved_tags::MovedTags;
+use super::read_window::ReadWindow;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
 use crate::{Cursor, NodeId, OffsetGaps, ShardId, Slice, Stamp, Tag};
 
@@ -32,6 +33,8 @@ pub struct ReadSpec {
     pub source: Source,
     /// How much each shard may send that has not been taken yet.
     pub window_bytes: usize,
+    /// Whether a shard's window grows to what the reader takes from it in 200 ms, up to [`MAX_WINDOW_BYTES`].
+    pub may_window_grow: bool,
     /// A node that has slices for the read more often than this gathers them into fewer packets.
     /// It adds at most this delay, up to 100 ms, and a tick. With zero, all are sent at once.
     pub push_interval: Duration,
@@ -51,6 +54,7 @@ impl ReadSpec {
             through: None,
             source: Source::Leader,
             window_bytes: 1 << 20,
+            may_window_grow: false,
             push_interval: Duration::ZERO,
             barrier_tag: None,
         }
@@ -145,9 +149,7 @@ pub(super) struct Inlet {
     frontier: Stamp,
     /// The highest stamp that the shard was asked to reach.
     nudged: Stamp,
-    /// Credit that the node has not been given back. Negative if a subscription began with more
-    /// than a window queued.
-    owed_bytes: i64,
+    window: ReadWindow,
     pub subscription: Option<(NodeId, RequestId)>,
     /// How many subscriptions have failed, to try another replica each time.
     pub failures: u64,
@@ -188,7 +190,7 @@ impl Merge {
                 // Not `after`: an anchor's frontier counts only once it has named its guests.
                 frontier: Stamp::ZERO,
                 nudged: Stamp::ZERO,
-                owed_bytes: 0,
+                window: ReadWindow::new(spec.window_bytes, spec.may_window_grow),
                 subscription: None,
                 failures: 0,
             }
@@ -203,8 +205,7 @@ impl Merge {
             return None;
         }
         inlet.nudged = Stamp::ZERO;
-        let window_bytes = self.spec.window_bytes.saturating_sub(queued);
-        inlet.owed_bytes = self.spec.window_bytes as i64 - (window_bytes + queued) as i64;
+        let window_bytes = inlet.window.restart(queued);
         let resumed = |&(tag, after): &(Tag, Option<Stamp>)| {
             (tag, after.map(|after| after.max(inlet.frontier)))
         };
@@ -297,12 +298,12 @@ impl Merge {
         self.inlets.values().filter(move |_| is_open).flat_map(|inlet| &inlet.queue)
     }
 
-    pub fn take(&mut self) -> Result<Option<Batch>, ReadError> {
+    pub fn take(&mut self, tick: u64) -> Result<Option<Batch>, ReadError> {
         self.announced = false;
         let (limit, mut slices) = (self.limit(), Vec::new());
         for inlet in self.inlets.values_mut().filter(|inlet| !inlet.queue.is_empty()) {
             let ready = inlet.queue.partition_point(|slice| slice.mark.stamp <= limit);
-            inlet.owed_bytes += inlet.queue.range(..ready).map(|s| s.weight() as i64).sum::<i64>();
+            inlet.window.note_taken(tick, inlet.queue.range(..ready).map(Slice::weight).sum());
             if slices.is_empty() && ready == inlet.queue.len() {
                 slices = std::mem::take(&mut inlet.queue).into();
             } else {
@@ -325,10 +326,9 @@ impl Merge {
 
     /// Credit to give back, once there is enough to be worth a message.
     pub fn credits(&mut self) -> impl Iterator<Item = (NodeId, RequestId, u32)> {
-        let worthwhile = self.spec.window_bytes.div_ceil(4) as i64;
-        self.inlets.values_mut().filter(move |it| it.owed_bytes >= worthwhile).filter_map(|inlet| {
+        self.inlets.values_mut().filter_map(|inlet| {
             let (node, id) = inlet.subscription?;
-            Some((node, id, std::mem::take(&mut inlet.owed_bytes) as u32))
+            Some((node, id, inlet.window.take_credit()?))
         })
     }
 

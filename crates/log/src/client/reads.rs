@@ -26,7 +26,7 @@ impl Session {
     /// An error, or a batch that has `ended`, closes the read. A closed read has nothing.
     pub fn take(&mut self, read: ReadKey) -> Result<Option<Batch>, ReadError> {
         let Some(merge) = self.reads.get_mut(&read) else { return Ok(None) };
-        let taken = merge.take();
+        let taken = merge.take(self.ticks);
         if let Ok(Some(batch)) = &taken {
             self.seen = batch.slices.iter().fold(self.seen, |seen, it| seen.max(it.mark.stamp));
         }
