@@ -1,19 +1,24 @@
-//! Spaces out the answers to producers while the machine has no CPU to spare.
+//! Spaces out the answers to producers, so that a fleet of them sends fewer requests.
 //!
-//! A producer sends each leader a request for every linger, however little it has. On a small machine those
-//! packets can take the whole core, and then every record waits in queues. But an idempotent producer has at
-//! most five requests open. If its answers come one at a time, some milliseconds apart, it sends fewer and
-//! fuller requests at that pace. A record then waits half an interval in the client, on average, and is
+//! A producer sends each leader a request for every linger, however little it has. Those requests cost both
+//! sides far more than their records do, and their batches are too small to compress. But an idempotent
+//! producer has at most five requests open. If its answers come one at a time, some milliseconds apart, it sends
+//! fewer and fuller requests at that pace. A record then waits half an interval in the client, on average, and is
 //! committed and read as soon as ever. Only its acknowledgement comes up to five intervals late.
 //!
-//! Whatever could not send fuller requests is never held: a producer that waits for each answer, a request
-//! that is large already, and librdkafka, which sends a request for each partition.
+//! Producers of jobs' input are paced whenever a node has many of them. Others may be waiting for their
+//! acknowledgements, and are paced only while the machine has no CPU to spare.
+//!
+//! Whatever could not send fuller requests is never held: a producer that waits for each answer, one whose
+//! batches may be full or that has fallen behind, and librdkafka, which sends a request for each partition.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tagline_log::net::CpuTime;
 use tokio::time::Instant;
+
+use crate::compat::CLIENT_WINDOW;
 
 /// How often the interval is adjusted.
 const PERIOD: Duration = Duration::from_millis(500);
@@ -27,17 +32,19 @@ const MIN_REQUESTS_PER_CORE_SECOND: u32 = 650;
 /// A shorter interval than a usual linger would change nothing.
 const MIN_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_INTERVAL: Duration = Duration::from_millis(40);
-/// Java's batches are full at 16 KiB, so from about here a producer may have no more to put in.
-const FULL_REQUEST_BYTES: usize = 12 << 10;
-/// An idempotent producer sends nothing more on a connection while this many requests are open.
-pub const CLIENT_WINDOW: usize = 5;
+/// With CPU to spare, jobs' producers are slowed to this many requests in all, by no longer an interval than that.
+const INPUT_REQUESTS_PER_SECOND: u32 = 8_000;
+const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One node's interval between answers on a connection.
 pub struct AnswerPacer(Mutex<State>);
 
 struct State {
     cores: u32,
+    /// For all producers, by how full the machine is.
     interval: Duration,
+    /// For those of jobs' input, by their number.
+    input_interval: Duration,
     period_end: Instant,
     /// How many connections have had an answer in this period that could be held.
     producers: u32,
@@ -50,6 +57,26 @@ pub struct Pace {
     next_answer: Option<Instant>,
     /// The end of the last period in which the connection was counted.
     counted_until: Option<Instant>,
+    /// So many answers are followed by no pause.
+    free_answers: usize,
+    has_fallen_behind: bool,
+}
+
+impl Pace {
+    /// Notes a request after which the producer may have more to send at once.
+    pub fn note_pressing_request(&mut self) {
+        self.free_answers = CLIENT_WINDOW.min(self.free_answers + 1);
+    }
+
+    /// Notes that the producer's records come ever later. Its batches may be limited to less than is usual.
+    pub fn note_backlog(&mut self) {
+        self.has_fallen_behind = true;
+    }
+
+    /// Whether the pause before the next answer is waived.
+    pub fn take_free_answer(&mut self) -> bool {
+        self.free_answers.checked_sub(1).map(|left| self.free_answers = left).is_some()
+    }
 }
 
 impl AnswerPacer {
@@ -63,25 +90,30 @@ impl AnswerPacer {
     pub fn next_answer(
         &self,
         pace: &mut Pace,
-        request_bytes: usize,
+        feeds_job: bool,
         open_requests: usize,
     ) -> Option<Instant> {
-        if request_bytes >= FULL_REQUEST_BYTES || !(2..=CLIENT_WINDOW).contains(&open_requests) {
+        if pace.take_free_answer()
+            || pace.has_fallen_behind
+            || !(2..=CLIENT_WINDOW).contains(&open_requests)
+        {
             return None;
         }
-        self.0.lock().next_answer(Instant::now(), pace, CpuTime::read)
+        self.0.lock().next_answer(Instant::now(), pace, feeds_job, CpuTime::read)
     }
 }
 
 impl State {
     fn new(cores: u32, now: Instant) -> Self {
-        Self { cores, interval: Duration::ZERO, period_end: now, producers: 0, cpu_time: None }
+        let (interval, input_interval) = Default::default();
+        Self { cores, interval, input_interval, period_end: now, producers: 0, cpu_time: None }
     }
 
     fn next_answer(
         &mut self,
         now: Instant,
         pace: &mut Pace,
+        feeds_job: bool,
         read_cpu_time: impl FnOnce() -> Option<CpuTime>,
     ) -> Option<Instant> {
         if now >= self.period_end {
@@ -89,19 +121,26 @@ impl State {
         }
         self.producers +=
             u32::from(pace.counted_until.replace(self.period_end) != Some(self.period_end));
-        if self.interval.is_zero() {
+        let interval =
+            if feeds_job { self.interval.max(self.input_interval) } else { self.interval };
+        if interval < MIN_INTERVAL {
             return None;
         }
-        // Keeping to the beat makes up for a coarse timer, but a pause earns no burst.
-        let due = pace.next_answer.unwrap_or(now).max(now - self.interval / 2);
-        pace.next_answer = Some(due + self.interval);
+        // Keeping to the beat makes up for a coarse timer, but a pause earns no burst, and a free answer no longer wait.
+        let due = pace.next_answer.unwrap_or(now).clamp(now - interval / 2, now);
+        pace.next_answer = Some(due + interval);
         pace.next_answer
     }
 
     fn adjust(&mut self, now: Instant, read_cpu_time: impl FnOnce() -> Option<CpuTime>) {
         let producers = Duration::from_secs(std::mem::take(&mut self.producers).into());
         let longest = MAX_INTERVAL.min(producers / (MIN_REQUESTS_PER_CORE_SECOND * self.cores));
-        let is_wanted = longest >= MIN_INTERVAL && now < self.period_end + PERIOD;
+        let is_recent = now < self.period_end + PERIOD;
+        self.input_interval = match is_recent {
+            true => MAX_INPUT_INTERVAL.min(producers / INPUT_REQUESTS_PER_SECOND),
+            false => Duration::ZERO,
+        };
+        let is_wanted = longest >= MIN_INTERVAL && is_recent;
         let before = std::mem::replace(&mut self.cpu_time, is_wanted.then(read_cpu_time).flatten());
         let spare_share =
             self.cpu_time.zip(before).map(|(after, before)| after.spare_share_since(before));
@@ -129,13 +168,15 @@ mod tests {
         now: Instant,
         cpu_time: CpuTime,
         producers: Vec<(Pace, Instant)>,
+        feeds_job: bool,
     }
 
     impl Machine {
         fn new(cores: u32, producers: usize) -> Self {
             let now = Instant::now();
             let producers = (0..producers).map(|_| (Pace::default(), now)).collect();
-            Self { state: State::new(cores, now), now, cpu_time: CpuTime::default(), producers }
+            let (state, cpu_time) = (State::new(cores, now), CpuTime::default());
+            Self { state, now, cpu_time, producers, feeds_job: false }
         }
 
         /// The answers to each producer in the last of ten seconds, for which the machine is so idle.
@@ -148,7 +189,8 @@ mod tests {
                 for (pace, ready) in
                     self.producers.iter_mut().filter(|(_, ready)| *ready <= self.now)
                 {
-                    let next = self.state.next_answer(self.now, pace, || Some(self.cpu_time));
+                    let cpu_time = || Some(self.cpu_time);
+                    let next = self.state.next_answer(self.now, pace, self.feeds_job, cpu_time);
                     *ready = next.unwrap_or(self.now).max(self.now + Duration::from_millis(5));
                     answers += usize::from(ms >= 9000);
                 }
@@ -178,14 +220,32 @@ mod tests {
     }
 
     #[test]
-    fn a_large_request_and_a_producer_without_a_window_of_five_are_never_held() {
+    fn many_producers_of_a_jobs_input_are_slowed_on_an_idle_machine_too() {
+        let answers = |producers| {
+            Machine { feeds_job: true, ..Machine::new(32, producers) }.answers_per_second(90)
+        };
+        assert_eq!([6, 35, 80, 500].map(answers), [200, 200, 100, 50]);
+    }
+
+    /// Whether each of these answers is followed by a pause, on a node that paces everybody.
+    fn pauses<const N: usize>(mut pace: Pace, open_requests: [usize; N]) -> [bool; N] {
         let pacer = AnswerPacer::new();
-        let (mut pace, far) = (Pace::default(), Instant::now() + Duration::from_secs(3600));
-        (pace.next_answer, pacer.0.lock().period_end) = (Some(far), far);
+        pacer.0.lock().period_end = Instant::now() + Duration::from_secs(3600);
         pacer.0.lock().interval = MAX_INTERVAL;
-        let requests = [(100, 1), (100, 6), (FULL_REQUEST_BYTES, 5), (100, 5)];
-        let held =
-            requests.map(|(bytes, open)| pacer.next_answer(&mut pace, bytes, open).is_some());
-        assert_eq!(held, [false, false, false, true]);
+        open_requests.map(|open| pacer.next_answer(&mut pace, true, open).is_some())
+    }
+
+    #[test]
+    fn a_producer_without_a_window_of_five_is_never_held() {
+        assert_eq!(pauses(Pace::default(), [1, 6, 5, 2]), [false, false, true, true]);
+    }
+
+    #[test]
+    fn each_pressing_request_waives_one_pause_and_a_backlog_waives_all() {
+        let (mut pressed, mut behind) = <(Pace, Pace)>::default();
+        (0..2).for_each(|_| pressed.note_pressing_request());
+        behind.note_backlog();
+        assert_eq!(pauses(pressed, [5; 3]), [false, false, true]);
+        assert_eq!(pauses(behind, [5; 9]), [false; 9]);
     }
 }

@@ -113,6 +113,7 @@ async fn take_turn(
 fn note_backlog(
     caller: &ClientContext<'_>,
     broker: &Broker,
+    pace: &mut Pace,
     open: usize,
     is_unread: bool,
 ) -> Option<Instant> {
@@ -120,6 +121,7 @@ fn note_backlog(
     let waiting = backlog.update(Instant::now(), open, is_unread);
     if !waiting.is_empty() {
         broker.pause_age(&waiting);
+        pace.note_backlog();
     }
     backlog.due()
 }
@@ -159,6 +161,7 @@ pub async fn serve(
             take_turn(&mut stream, &mut seat, &host.threads, frame.len).await?;
             let request = inbox.take(&frame);
             let timer = RequestTimer::start(&request);
+            caller.is_paced.store(next_answer.is_some(), Relaxed);
             let answer = start(caller, request, &mut share, held_bytes).await?;
             let answer = answer.inspect(move |_| timer.stop());
             let request_bytes = caller.request_bytes();
@@ -170,6 +173,9 @@ pub async fn serve(
                 share.set_producing(in_flight.len(), bytes_in_flight);
             }
             was_active = true;
+            if caller.is_pressing.swap(false, Relaxed) && next_answer.take().is_none() {
+                pace.note_pressing_request();
+            }
         };
         let open = if only_produces { in_flight.len() } else { 0 };
         // With a full window, it has nothing to send until an answer comes, and that carries the acknowledgement.
@@ -178,7 +184,7 @@ pub async fn serve(
         {
             stream.acknowledge_now();
         }
-        let due = note_backlog(caller, broker, open, is_backed_up && only_produces);
+        let due = note_backlog(caller, broker, &mut pace, open, is_backed_up && only_produces);
         if let Some(due) = due.filter(|&due| due != backlog_check.deadline()) {
             backlog_check.as_mut().reset(due);
         }
@@ -190,7 +196,8 @@ pub async fn serve(
             }
             Some(first) = answers.within(in_flight.next()), if next_answer.is_none() => {
                 if only_produces && !caller.library.lock().is_librdkafka() {
-                    next_answer = answer_pacer.next_answer(&mut pace, first.0, 1 + in_flight.len());
+                    let feeds_job = caller.feeds_job.load(Relaxed);
+                    next_answer = answer_pacer.next_answer(&mut pace, feeds_job, 1 + in_flight.len());
                 }
                 let (mut output, mut next) = (Rope::default(), Some(first));
                 while let Some((len, request_bytes, answer)) = next {
@@ -201,7 +208,7 @@ pub async fn serve(
                 }
                 if only_produces {
                     share.set_producing(in_flight.len(), bytes_in_flight);
-                    note_backlog(caller, broker, in_flight.len(), is_backed_up);
+                    note_backlog(caller, broker, &mut pace, in_flight.len(), is_backed_up);
                 } else {
                     held_bytes = caller.session_bytes();
                 }

@@ -111,7 +111,11 @@ pub struct ClientContext<'a> {
     /// The priority of the most urgent stream that it has produced to, as a number.
     most_urgent: AtomicU8,
     /// Whether it has produced to a job's input.
-    feeds_job: AtomicBool,
+    pub(crate) feeds_job: AtomicBool,
+    /// Whether its next answer is being held back by the [pacer](crate::answer_pacer).
+    pub(crate) is_paced: AtomicBool,
+    /// Whether its last request had a batch that was refused, or that may have had no room for more.
+    pub(crate) is_pressing: AtomicBool,
     pub(crate) backlog: Mutex<ProducerBacklog>,
     /// The last codec that it has used on each stream, by the stream's space.
     codecs: Mutex<FxHashMap<u32, tagline_batch::Compression>>,
@@ -167,6 +171,8 @@ impl<'a> ClientContext<'a> {
             moves_records,
             most_urgent: u8::MAX.into(),
             feeds_job,
+            is_paced: AtomicBool::default(),
+            is_pressing: AtomicBool::default(),
             backlog: ProducerBacklog::new(
                 tokio::time::Instant::now(),
                 std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64),

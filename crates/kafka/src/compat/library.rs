@@ -58,6 +58,12 @@ impl Library {
         self.is_librdkafka() && batch.producer().is_some()
     }
 
+    /// Whether a batch whose records take so much may have had no room for the next. By default, franz-go's may take a
+    /// megabyte, and those of Java and kafka-python 16 KiB. Java counts that as compressed, but only by an estimate.
+    pub fn may_fill_a_batch_with(self, unpacked_bytes: usize) -> bool {
+        unpacked_bytes >= if self == Self::FranzGo { 512 << 10 } else { 12 << 10 }
+    }
+
     /// Whether an unknown client has greeted as librdkafka does. franz-go can be renamed too, but it
     /// counts its requests from zero.
     pub fn may_be_renamed_librdkafka(self, api_versions_version: i16, correlation_id: i32) -> bool {

@@ -46,6 +46,9 @@ pub const MAX_PRODUCE_MEMORY_BYTES: usize = MAX_PRODUCE_BYTES + MAX_WIDTH * PART
 /// Batches may keep so much else of their request in memory, however small they are.
 const SLACK_BYTES: usize = 4 << 10;
 
+/// A request of this size would be no cheaper, for each byte, if it were fuller.
+const FULL_REQUEST_BYTES: usize = 64 << 10;
+
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -65,7 +68,8 @@ pub async fn start<'a>(
 
     let mut packer = Packer::new(caller, &frame, &request);
     packer.pack().await;
-    let Packer { mut parcels, mut answers, .. } = packer;
+    let Packer { mut parcels, mut answers, is_pressing, .. } = packer;
+    caller.is_pressing.store(is_pressing || frame.len() >= FULL_REQUEST_BYTES, Relaxed);
     let timeout = millis(timeout_ms).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
     let sent = if is_transactional {
         let sent = Box::pin(staging::submit(caller, parcels, timeout)).await;
@@ -145,7 +149,8 @@ async fn submit(
     wants_answer: bool,
 ) -> Vec<(Places, Either<impl Future<Output = Fates> + use<>, BoxFuture<'static, Fates>>)> {
     let (broker, connection) = (caller.broker, caller.connection.number());
-    let is_blocking = Arc::strong_count(&caller.producing) > CLIENT_WINDOW;
+    let is_blocking =
+        Arc::strong_count(&caller.producing) > CLIENT_WINDOW && !caller.is_paced.load(Relaxed);
     let patience = wants_answer.then_some(timeout);
     let mut turns = (!caller.feeds_job.load(Relaxed))
         .then(|| WriteTurns::new(Instant::now().into_std(), timeout));

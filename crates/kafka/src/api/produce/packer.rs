@@ -52,6 +52,8 @@ pub struct Packer<'a, 'f> {
     work_bytes: usize,
     pub parcels: Vec<Parcel>,
     pub answers: Answers,
+    /// Whether a batch was refused or may be full, so that its producer has more to send.
+    pub is_pressing: bool,
 }
 
 /// The topic whose batches are being packed.
@@ -82,7 +84,8 @@ impl<'a, 'f> Packer<'a, 'f> {
         let topics = request.topics.iter().map(|it| (frame.slice_ref(it.key), it.width));
         let batches = Vec::with_capacity(request.topics.iter().map(|it| it.width).sum());
         let answers = Answers { topics: topics.collect(), batches };
-        Self { caller, frame, request, validator, work_bytes: 0, parcels: Vec::new(), answers }
+        let (work_bytes, parcels, is_pressing) = Default::default();
+        Self { caller, frame, request, validator, work_bytes, parcels, answers, is_pressing }
     }
 
     /// Lays out the answers, reports in them what is refused at once, and packs the rest.
@@ -99,6 +102,7 @@ impl<'a, 'f> Packer<'a, 'f> {
                         self.note_misrouted(&stream.name, index);
                     }
                     answer.fail(error, message);
+                    self.is_pressing = true;
                 }
                 self.answers.batches.push(answer);
                 if self.work_bytes >= TURN_BYTES {
@@ -186,7 +190,9 @@ impl<'a, 'f> Packer<'a, 'f> {
         };
         let Parcel { batches, places, .. } = &mut self.parcels[parcel];
         let findings = self.validator.validate(tag, stored, objection.is_some(), batches);
-        self.work_bytes += findings.as_ref().map_or(TURN_BYTES, |it| it.unpacked_bytes);
+        let unpacked_bytes = findings.as_ref().map_or(TURN_BYTES, |it| it.unpacked_bytes);
+        self.work_bytes += unpacked_bytes;
+        self.is_pressing |= self.validator.sender.library.may_fill_a_batch_with(unpacked_bytes);
         if findings.map_err(invalid)?.lacks_key && stream.cleanup.compacts() && objection.is_none()
         {
             answer.details().record_errors =
