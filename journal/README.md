@@ -56,6 +56,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [growing-a-job](growing-a-job.md) | New inputs, shuffles and outputs are appended to the job's plan. | None of 300 fresh simulator seeds failed. |
 | [key-groups](key-groups.md) | A key's group is computed from its hash, and is not stored. | Separate stores for each group wrote 1.8% to 42% more bytes. |
 | [rescaling](rescaling.md) | A rescale copies small state ahead of time, and leaves expiring state where it is. | Copying billing's impressions within 30 s would take about 1 GB/s. |
+| [replacing-a-job](replacing-a-job.md) | A replacement is a rescale to other code, whose old tasks first empty their shuffles. | Two versions share no shuffles, so nothing may be left in one. |
 | [lookups](lookups.md) | A node answers lookups from its own copy of a table. | One key took 21 ms instead of 428. |
 
 ### Durability and recovery

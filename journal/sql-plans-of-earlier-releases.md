@@ -61,3 +61,4 @@ An ignored schema and a lost `key.format` are of this kind too. Switching there 
 
 **Faults that are not in a function.** These could be converted in principle, and are not. A `UNION` or `%` of wide decimals has the wrong type in the plan, and so in every stored row after it.
 Release 0.4.0's `AVG`, `TO_TIMESTAMP` and `TO_TIMESTAMP_LTZ` are stored as the casts and products that a user might have written. Its rekeyed tables and first rows by `PROCTIME()` use other operators, whose state lacks the rows' offsets.
+The way out of these is to [replace the job](replacing-a-job.md) by its own statement, which is planned anew. That keeps its place in its inputs, and the state of the operators that come out the same.

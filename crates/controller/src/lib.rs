@@ -296,6 +296,7 @@ impl Controller {
                 | Edit::RollBackJob { .. }
                 | Edit::EvolveJob { .. }
                 | Edit::RescaleJob { .. }
+                | Edit::ReplaceJob(_)
         ) {
             self.place_at = Some(now);
         }

@@ -29,7 +29,7 @@ pub(super) fn catch_up(catalog: &Catalog, beat: &WorkerHeartbeat) -> Vec<Change>
             && report.doubted_claim == Some(assignment.claim)
             && catalog.is_current(assignment.worker, assignment.claim)
             // Otherwise the task is outdated, and is about to be given to a worker with the code.
-            && beat.worker.codes.contains(&catalog.jobs[&task.job].plan.release.code)
+            && beat.worker.can_run(&catalog.jobs[&task.job])
         {
             changes.push(Change::Assign(*task, assignment.worker, assignment.standbys.clone()));
         }

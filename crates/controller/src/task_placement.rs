@@ -156,7 +156,7 @@ impl PlacementInputs<'_> {
     pub fn can_take(&self, worker: WorkerId, job: &Job) -> bool {
         !self.is_down(worker)
             && !self.is_leaving(worker)
-            && self.catalog.workers[&worker].codes.contains(&job.plan.release.code)
+            && self.catalog.workers[&worker].can_run(job)
     }
 
     pub fn follows(&self, worker: WorkerId, task: TaskId) -> bool {

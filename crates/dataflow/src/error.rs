@@ -74,9 +74,14 @@ pub enum TaskError {
     /// The store with this name cannot be divided in a rescale.
     #[error(
         "state {0:?} has an entry under a key that its task does not handle, although the job promises \
-         otherwise with `divide_by_key` or `divide_by`. Call the rescale off with `tagline job rescale --cancel`"
+         otherwise with `divide_by_key` or `divide_by`. Call the rescale off with `tagline job rescale JOB --cancel`"
     )]
     MisplacedEntry(String),
+    /// The task is to replace a job, and its worker does not have that job's code.
+    #[error(
+        "this worker lacks {0}, without which it cannot read the state of the job that is being replaced"
+    )]
+    LacksOldCode(String),
     /// A slice of input is not a valid Kafka batch.
     #[error("a batch cannot be read: {0}")]
     Batch(#[from] tagline_batch::BatchError),

@@ -31,9 +31,10 @@ pub use api::{
 };
 pub use api::{INPUT_PARAM, SCHEMA_PARAM};
 pub use error::PlanError;
-pub use evolution::Rollout;
+pub use evolution::{Replacement, ReplacementSpec, Rollout};
 pub use graph::Params;
 pub use graph::cluster_format::ClusterFormat;
+pub use graph::keeping::OperatorIdentity;
 pub use json::{FlatObject, FlatValue, NotWhole, whole_number};
 pub use message::{Decoded, LogClocks, Message};
 pub use operators::as_of_join::AsOf;

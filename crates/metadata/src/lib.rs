@@ -35,7 +35,7 @@ pub use protocol::{SizeReport, StreamSize};
 pub use admin::{Admin, AdminError, NotRunning};
 pub use catalog::*;
 pub use confirmed_catalog::ConfirmedCatalog;
-pub use edit::{Addition, Edit, Evolution, Rejection, RescalePlan, check_name};
+pub use edit::{Addition, Edit, Evolution, Rejection, ReplacementPlan, RescalePlan, check_name};
 pub use entry::Entry;
 pub use input_report::{Incident, Incidents, InputReport, PartitionWatermark};
 pub use lookup::*;

@@ -153,6 +153,11 @@ impl Clock {
             // The last reading may be only on a shard that the partitions have just left.
             None => catalog.shards_of(inputs()).collect(),
         };
+        // A job that is being replaced may have other inputs, and reads them until it closes.
+        if let Some(old) = catalog.outgoing(job).filter(|_| job.replacement().is_some()) {
+            let tags = old.tasks().flat_map(|(task, _)| old.partitions(task, Access::Read));
+            shards.extend(tags.map(|tag| catalog.home(tag)));
+        }
         // A task that has read no tick dates its records at zero, and a move may have hidden the first
         // tick from it. So that tick is logged again, and no time before it counts.
         if self.reading.is_some_and(|it| it.passed_ms == 0) {

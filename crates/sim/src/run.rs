@@ -50,6 +50,8 @@ pub enum Subject {
     Releases,
     /// One of those jobs, which is given more or fewer tasks again and again.
     Rescale,
+    /// One of those jobs, which is also replaced again and again, by editions with more or fewer stages.
+    Replace,
     /// A job whose rescales also change its partitioner and add partitions, so that its state moves.
     Repartition,
     /// A job whose old state goes to archives. Some seeds grow, rescale, or are restored from backups.
@@ -129,6 +131,7 @@ impl SeededRun {
                     | Subject::State
                     | Subject::Releases
                     | Subject::Rescale
+                    | Subject::Replace
                     | Subject::Repartition
                     | Subject::Archive
                     | Subject::Chain
@@ -193,6 +196,7 @@ impl SeededRun {
             | Subject::State
             | Subject::Releases
             | Subject::Rescale
+            | Subject::Replace
             | Subject::Repartition
             | Subject::Archive
             | Subject::Chain

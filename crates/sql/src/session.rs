@@ -66,6 +66,16 @@ impl Insert {
         })
     }
 
+    /// Whether a job with these parameters has the values of all that the statement's session has set.
+    pub fn has_settings_of(&self, params: &tagline_stream::Params) -> bool {
+        let mut settings = self
+            .spec
+            .params
+            .iter()
+            .filter(|it| ![PLAN_PARAM, QUERY_PARAM].contains(&it.0.as_str()));
+        settings.all(|(name, value)| params.get(name) == Some(value))
+    }
+
     /// The plan for a new job in a cluster of this format, or else the format that it needs.
     pub fn plan_for(&self, format: u32) -> std::result::Result<&String, u32> {
         if format >= Version::Third.format() {

@@ -86,3 +86,14 @@ impl Job {
         self.graph.borrow_mut().dropped_fields.push(name.into());
     }
 }
+
+impl Job {
+    /// Says which operator each state belongs to, for a job that replaces this one. Without this, that goes by names.
+    #[doc(hidden)]
+    pub fn identify_operators(
+        &mut self,
+        identities: impl Fn() -> Vec<crate::OperatorIdentity> + 'static,
+    ) {
+        self.graph.borrow_mut().identities = Some(Box::new(identities));
+    }
+}

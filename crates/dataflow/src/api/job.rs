@@ -14,6 +14,7 @@ use crate::error::PlanError;
 use crate::graph::Params;
 use crate::graph::idleness::{Idleness, Quiet};
 use crate::graph::input_meter::InputMeter;
+use crate::graph::keeping::Keeping;
 use crate::graph::{Downstream, Graph};
 use crate::initial_values::InitialGaps;
 use crate::watermark::{Watermark, millis};
@@ -210,6 +211,7 @@ impl Job {
         if let Some(Idleness { saved, .. }) = &inlet.idleness {
             let subject = (0, "a table", &*format!("idleness of {}", inlet.stream));
             self.graph.borrow_mut().keep::<(), Quiet>(subject, saved.store(), saved.view());
+            self.graph.borrow_mut().keep_last_as(Keeping::Scratch);
         }
         self.graph.borrow_mut().inlets.push(inlet);
         events

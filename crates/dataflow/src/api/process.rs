@@ -216,6 +216,8 @@ pub struct State<K> {
     pub(super) watermark_host: Option<usize>,
     maps: Vec<Map>,
     pub(super) answers_as: Option<String>,
+    /// The places in the graph of the stores in which events are [in transit](State::in_transit), and their timers.
+    in_transit: Option<(std::ops::Range<usize>, usize)>,
 }
 
 /// The events that a process notes among some [`Arrivals`] once it has handled them.
@@ -524,6 +526,19 @@ impl<K: Key> State<K> {
         Timers { agenda, clock, side, signals }
     }
 
+    /// Makes state in which events only wait for some timers, which are made last. If a job that replaces this one
+    /// cannot take those events, the timers fire early.
+    #[doc(hidden)]
+    pub fn in_transit<T>(
+        &mut self,
+        make: impl FnOnce(&mut Self) -> (T, Timers<K>),
+    ) -> (T, Timers<K>) {
+        let first = self.graph.borrow().stores.len();
+        let made = make(self);
+        self.in_transit = Some((first..self.graph.borrow().stores.len(), self.timers.len() - 1));
+        made
+    }
+
     /// The format that the cluster uses, which rises at `tagline upgrade finish`.
     #[doc(hidden)]
     pub fn cluster_format(&self) -> ClusterFormat {
@@ -740,6 +755,41 @@ impl<P: Process> Running<P> {
         step.spend(BACKGROUND_FUEL).then(|| self.call(step, work)).is_some()
     }
 
+    /// Fires the first of the timers with this number, whatever the watermark. Says whether there was one.
+    fn fire_early(&mut self, step: &mut OperatorContext, at: usize) -> bool {
+        let time = self.timers[at].agenda.borrow().due_by(Time::MAX);
+        time.map(|time| self.fire_timer(step, time, at)).is_some()
+    }
+
+    /// Fires the first of those timers, which is for this time, or has the task wait for the state that it needs.
+    #[inline(always)]
+    fn fire_timer(&mut self, step: &mut OperatorContext, time: Time, at: usize) {
+        let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
+        if !self.is_ready_for(|it| it.prefetch_timer(&key), |_| {}) {
+            self.timers[at].agenda.borrow_mut().add_later(time, &key);
+            return step.wait_for_state();
+        }
+        if !self.warmers.is_empty() {
+            let agenda = self.timers[at].agenda.borrow();
+            let upcoming = agenda.upcoming();
+            self.warmers.iter().for_each(|warm| _ = warm(upcoming));
+        }
+        // How far the watermark has run beyond the timer depends on when the task heard of it.
+        let firing = Some(time.max(self.output.get()));
+        self.signals.firing.set(firing);
+        step.time = time.saturating_sub(1);
+        self.show_stores(step);
+        let (outlet, input) = (&self.outlet, &self.input);
+        let count = || self.timers.iter().map(|it| it.agenda.borrow().len()).sum::<usize>();
+        let before = count();
+        let has_stamp = self.is_after_shuffle && self.output.needs_row_stamps();
+        step.with_row_stamp(if has_stamp { self.output.get() } else { Time::MIN }, |step| {
+            self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
+        });
+        step.has_repeating_timers |= count() > before;
+        self.signals.firing.set(None);
+    }
+
     /// The time of the first timer that is due, and which of the timers have it.
     #[inline]
     fn next_timer(&self) -> Option<(Time, usize)> {
@@ -797,30 +847,7 @@ impl<P: Process> Operator for Running<P> {
             }
             return;
         };
-        let (key, ()) = self.timers[at].agenda.borrow_mut().pop();
-        if !self.is_ready_for(|it| it.prefetch_timer(&key), |_| {}) {
-            self.timers[at].agenda.borrow_mut().add_later(time, &key);
-            return step.wait_for_state();
-        }
-        if !self.warmers.is_empty() {
-            let agenda = self.timers[at].agenda.borrow();
-            let upcoming = agenda.upcoming();
-            self.warmers.iter().for_each(|warm| _ = warm(upcoming));
-        }
-        // How far the watermark has run beyond the timer depends on when the task heard of it.
-        let firing = Some(time.max(self.output.get()));
-        self.signals.firing.set(firing);
-        step.time = time.saturating_sub(1);
-        self.show_stores(step);
-        let (outlet, input) = (&self.outlet, &self.input);
-        let count = || self.timers.iter().map(|it| it.agenda.borrow().len()).sum::<usize>();
-        let before = count();
-        let has_stamp = self.is_after_shuffle && self.output.needs_row_stamps();
-        step.with_row_stamp(if has_stamp { self.output.get() } else { Time::MIN }, |step| {
-            self.process.on_timer(&key, &mut Out { step, outlet, input, firing });
-        });
-        step.has_repeating_timers |= count() > before;
-        self.signals.firing.set(None);
+        self.fire_timer(step, time, at);
     }
 
     fn may_have_much_due(&self, step: &OperatorContext) -> bool {
@@ -955,6 +982,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             watermark_host: None,
             maps: Vec::new(),
             answers_as: None,
+            in_transit: None,
         };
         let process = make(&mut state);
         for (place, division) in state.keyed_stores.drain(..).filter(|_| state.is_divided_by_key) {
@@ -1007,6 +1035,11 @@ impl<K: Key, T: Data> Keyed<K, T> {
         if let Some(name) = state.answers_as {
             let place = (name, stage, &stream.clock);
             super::answers::add(&mut graph.borrow_mut(), place, running.clone());
+        }
+        if let Some((places, timers)) = state.in_transit {
+            let this = running.clone();
+            let flush = move |step: &mut _| this.borrow_mut().fire_early(step, timers);
+            graph.borrow_mut().note_in_transit(places, Rc::new(flush));
         }
         let (this, batch_key_of) = (running.clone(), key_of.clone());
         let announces_keys = running.borrow().arenas.iter().any(|it| it.borrow().is_on_demand);

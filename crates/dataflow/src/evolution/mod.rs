@@ -5,7 +5,12 @@
 //! the catalog says how each version's values become the next one's. A task turns that into a [`Codec`]
 //! for each state and shuffle. Nothing is converted ahead of need, so an upgrade costs a takeover no more
 //! than any other move of a task, and a job that has never changed has no history at all.
+//!
+//! A change that does not fit the job's tasks is made by a [`Replacement`], which gives it new ones.
 
+mod manifest;
+mod matching;
+mod replacement;
 mod rewiring;
 mod rollout;
 mod succession;
@@ -18,4 +23,5 @@ pub(crate) use topology::{inputs, outputs};
 
 use crate::plan::history::SchemaHistory;
 
+pub use replacement::{Replacement, ReplacementSpec};
 pub use rollout::Rollout;

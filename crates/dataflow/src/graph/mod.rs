@@ -15,6 +15,7 @@ pub(crate) mod forward;
 pub(crate) mod idleness;
 pub(crate) mod inline_watermarks;
 pub(crate) mod input_meter;
+pub(crate) mod keeping;
 pub(crate) mod key_sampler;
 pub(crate) mod key_warmer;
 mod operator;
@@ -230,6 +231,10 @@ pub struct NamedStore {
     pub stage: usize,
     /// The name by which later versions of the job find it.
     pub name: String,
+    /// What kind of state it is, such as "a table".
+    pub(crate) kind: String,
+    /// What becomes of its entries if a job that replaces this one cannot take them.
+    pub(crate) keeping: keeping::Keeping,
     /// Its entries.
     pub store: SharedStore,
     /// Where a table keeps all but its newest entries.
@@ -359,6 +364,10 @@ pub struct Graph {
     pub(crate) closes_sessions_at_once: bool,
     /// Why an operator cannot be built as the job asks.
     pub(crate) refusal: Option<String>,
+    /// Set if its states are not to be known by their names to a job that replaces it.
+    pub(crate) identities: Option<keeping::Identities>,
+    /// The name of each join to a table, with that table's inlet.
+    pub(crate) table_joins: Vec<(String, usize)>,
     /// The part of its inputs that it takes.
     pub span: InputSpan,
     /// The types of the stores' keys and values, each under its subject.
@@ -383,6 +392,8 @@ impl Graph {
         self.stores.push(NamedStore {
             stage,
             name,
+            kind: kind.into(),
+            keeping: Default::default(),
             store,
             overflow: None,
             annexes: Vec::new(),

@@ -24,6 +24,7 @@ use super::InspectError;
 use crate::evolution::TablePlaces;
 use crate::lookup::TableShape;
 use crate::plan::PlannedJob;
+use crate::plan::carryover::Carryover;
 use crate::task::{ForwardingStore, HandoverStore, StoreReader};
 
 const LIKELY_OWNERS: usize = 1 << 16;
@@ -61,8 +62,18 @@ struct TaskHandover {
 impl TableReplica {
     /// An empty copy of the table with this name.
     pub fn new(job: &Arc<Job>, name: &str) -> Result<Self, InspectError> {
+        let carryover = Carryover::of(job)?;
+        let kept = carryover.iter().flat_map(|it| &it.stores).find(|it| it.new_name == name);
+        // A table that does not go over is the old job's until that is told to close.
+        let is_early = job.lineage.rescale.iter().any(|it| it.started == 0);
+        if let Some(old) =
+            job.predecessor().filter(|_| carryover.is_some() && kept.is_none() && is_early)
+            && tables(&old).contains(&&*escaped(name))
+        {
+            return Self::new(&old.into(), name);
+        }
         let shape = TableShape::new(job, name)?;
-        let (stage, name) = (shape.stage, &escaped(name));
+        let (new_stage, name) = (shape.stage, &escaped(name));
         let (planned, places) =
             (PlannedJob::new(job.clone())?, TablePlaces::new(job, name, shape.values.clone())?);
         let (numbers, tasks, handovers) = Default::default();
@@ -77,8 +88,21 @@ impl TableReplica {
             memory_bytes: 0,
             has_moved_state: false,
         };
-        let old = planned.ancestry.iter().map(|it| (&*it.old, &it.children[stage][..]));
-        for (generation, children) in [(&planned, &[][..])].into_iter().chain(old) {
+        let mut generations = vec![(&planned, new_stage, places, Vec::new())];
+        if let Some(ancestry) =
+            planned.ancestry.as_ref().filter(|_| carryover.is_none() || kept.is_some())
+        {
+            let (stage, name) =
+                kept.map_or((new_stage, name.clone()), |it| (it.old.stage, escaped(&it.old_name)));
+            let places = TablePlaces::new(&ancestry.old.job, &name, replica.shape.values.clone())?;
+            generations.push((
+                &ancestry.old,
+                stage,
+                places,
+                ancestry.key_children(stage, new_stage),
+            ));
+        }
+        for (generation, stage, places, children) in generations {
             for (number, index) in generation.layout.stages[stage].indexes().enumerate() {
                 let (forwarding, tag) = (ForwardingStore::new(), generation.changelog(index));
                 let (changelog, tables) = places.of_task(generation, index, forwarding.store());

@@ -102,7 +102,7 @@ impl Search {
         if self.is_nowhere(placement) {
             return Step::Done(Ok(self.target.not_found()));
         } else if !std::mem::replace(&mut self.has_asked_all, true) {
-            let all = self.target.generations().flat_map(|it| self.tasks_of(it));
+            let all = self.target.generations().flat_map(tasks_of);
             return self.ask(all.collect());
         }
         // The entry may have moved to a task after that answered, and from this one before it did.
@@ -110,19 +110,21 @@ impl Search {
         Step::Ask(outdated.map(|it| (it.1 = None, it.0).1).collect())
     }
 
-    fn tasks_of(&self, generation: &PlannedJob) -> impl Iterator<Item = TaskId> + use<> {
-        let (job, stage) = (generation.job.id, &generation.layout.stages[self.target.stage()]);
-        stage.indexes().map(move |index| TaskId { job, index })
-    }
-
     /// Whether every task lacks the key under this placement. In a rescale an old task's children may speak for it.
     fn is_nowhere(&self, placement: u32) -> bool {
         let lacks = |task| self.place_of(task).is_ok_and(|at| self.asked[at].1 == Some(placement));
         let (new, stage) = (&self.target.planned, self.target.stage());
-        let Some(ancestry) = &new.ancestry else { return self.tasks_of(new).all(lacks) };
+        let Some(ancestry) = new.ancestry.as_ref().filter(|it| it.carryover.is_none()) else {
+            return self.target.generations().any(|it| tasks_of(it).all(lacks));
+        };
         let first = new.layout.stages[stage].first_task;
         let child = |number: &u32| TaskId { job: new.job.id, index: first + number };
-        let mut families = self.tasks_of(&ancestry.old).zip(&ancestry.children[stage]);
+        let mut families = tasks_of((&ancestry.old, stage)).zip(&ancestry.children[stage]);
         families.all(|(parent, children)| lacks(parent) || children.iter().map(child).all(lacks))
     }
+}
+
+fn tasks_of((generation, stage): (&PlannedJob, usize)) -> impl Iterator<Item = TaskId> + use<> {
+    let job = generation.job.id;
+    generation.layout.stages[stage].indexes().map(move |index| TaskId { job, index })
 }

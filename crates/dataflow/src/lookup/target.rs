@@ -70,6 +70,8 @@ pub struct Target {
     pub(super) planned: PlannedJob,
     subject: LookupSubject,
     table: Option<TableShape>,
+    /// Its stage in the old generation, if there is one that has it. A replacement may have moved or added it.
+    old_stage: Option<usize>,
 }
 
 impl Target {
@@ -79,7 +81,15 @@ impl Target {
             LookupSubject::Table(name) => Some(TableShape::new(job, name)?),
             LookupSubject::Process(_) => None,
         };
-        Ok(Self { planned: PlannedJob::new(job.clone())?, subject, table })
+        let planned = PlannedJob::new(job.clone())?;
+        let old_stage = planned.ancestry.as_ref().and_then(|it| match (&subject, &table) {
+            (LookupSubject::Table(name), Some(table)) => {
+                let old = TableShape::new(&it.old.job, name).ok()?;
+                (old.keys.to_string() == table.keys.to_string()).then_some(old.stage)
+            }
+            _ => Some(0),
+        });
+        Ok(Self { planned, subject, table, old_stage })
     }
 
     /// The job as it was when this was made.
@@ -105,16 +115,17 @@ impl Target {
         self.table.as_ref().map_or(0, |table| table.stage)
     }
 
-    /// During a rescale a key may be with either of two.
-    pub(super) fn generations(&self) -> impl Iterator<Item = &PlannedJob> {
-        [&self.planned].into_iter().chain(self.planned.ancestry.iter().map(|it| &*it.old))
+    /// During a rescale a key may be with either of two. Each comes with the stage that has it.
+    pub(super) fn generations(&self) -> impl Iterator<Item = (&PlannedJob, usize)> {
+        let old = self.planned.ancestry.iter().map(|it| &*it.old).zip(self.old_stage);
+        [(&self.planned, self.stage())].into_iter().chain(old)
     }
 
     /// The task of each generation that has the key, if its events are placed by this very text.
     pub(super) fn likely_owners(&self, text: &str) -> impl Iterator<Item = TaskId> {
-        self.generations().map(|PlannedJob { job, layout, .. }| {
-            let stage = &layout.stages[self.stage()];
-            let number = match partitioner_of(&job.plan.release).filter(|_| self.stage() == 0) {
+        self.generations().map(|(PlannedJob { job, layout, .. }, at)| {
+            let stage = &layout.stages[at];
+            let number = match partitioner_of(&job.plan.release).filter(|_| at == 0) {
                 Some(it) => {
                     stage.owners[it.partition(text.as_bytes(), stage.partitions()) as usize]
                 }
@@ -126,7 +137,7 @@ impl Target {
 
     /// That of a task of either generation.
     pub(super) fn changelog(&self, task: TaskId) -> Option<Tag> {
-        let job = self.generations().map(|it| &it.job).find(|it| it.id == task.job)?;
+        let job = self.generations().map(|it| &it.0.job).find(|it| it.id == task.job)?;
         ((task.index as usize) < job.plan.tasks.len()).then(|| job.changelog(task.index))
     }
 }

@@ -53,6 +53,8 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         let Self { stream, key_of, .. } = self;
         let (graph, stage, event_key) = (stream.graph.clone(), stream.stage + 1, key_of.clone());
         graph.borrow_mut().constants.push((format!("join {name:?}"), format!("as of {as_of:?}")));
+        let inlets = table.versions.inlets.iter();
+        graph.borrow_mut().table_joins.extend(inlets.map(|&inlet| (name.into(), inlet)));
         // The two shuffles form no group, so that no version waits in a sorter for the events' watermark.
         let events = stream.shuffle_by(stage, InputGroup::Ahead, move |event| event_key(event));
         let versions = table.versions.shuffle_by(stage, InputGroup::Ahead, |it| it.0.clone());

@@ -47,6 +47,9 @@ impl<K: Key, T: Data + Clone> DelayLine<K, T> {
     pub fn add_to(self: Rc<Self>, graph: &mut Graph, stage: usize, place: usize) {
         graph.operators.push((stage, Rc::new(RefCell::new(self.clone()))));
         graph.stores[place + 1].division = Division::Derived;
+        let line = self.clone();
+        let flush = move |step: &mut _| (line.len() > 0).then(|| line.clone().fire(step)).is_some();
+        graph.note_in_transit(place..place + 2, Rc::new(flush));
         graph.optional_stores.push(Box::new(move |graph| {
             graph.stores[place].division = match self.output.needs_order() {
                 // Events that a slow parent had yet to read would leave behind those of a fast one.

@@ -14,6 +14,7 @@ use tagline_state::{Data, Key, Table};
 
 use crate::api::Stream;
 use crate::graph::division::Division;
+use crate::graph::keeping::Keeping;
 use crate::graph::{InputGroup, OperatorContext};
 
 /// A pane over this size is cut into pieces of this size.
@@ -98,6 +99,7 @@ impl<K: Key, A: Data> Stream<(K, A)> {
         let place = (parcels.stage, "a table", name.as_str());
         graph.borrow_mut().keep::<(u32, u32), Bytes>(place, pieces.store(), pieces.view());
         graph.borrow_mut().divide_last(Division::Transient);
+        graph.borrow_mut().keep_last_as(Keeping::Scratch);
         let panes = parcels.sibling();
         let outlet = panes.outlet.clone();
         parcels.outlet.attach_in_order(move |step, parcel| match parcel {

@@ -23,6 +23,7 @@ use crate::api::{Keyed, Stream};
 use crate::graph::annex::SavedWatermark;
 use crate::graph::blocked_events::MAX_DEFERRED_DUE;
 use crate::graph::division::Division;
+use crate::graph::keeping::Keeping;
 use crate::graph::{Downstream, Due, Operator, OperatorContext};
 use crate::watermark::{Owner, Watermark, floor, gcd, millis};
 
@@ -322,6 +323,15 @@ impl<T: 'static> Stream<T> {
         graph.keep::<K, A>((self.stage, &kind, name), agenda.clone(), view);
         graph.feed_last(std::slice::from_ref(&self.clock));
         graph.divide_last(Division::by_timed_key::<Q>());
+        // A partial aggregate may go on to its window at any time.
+        if owner != Owner::Rows {
+            let (agenda, outlet) = (agenda.clone(), next.outlet.clone());
+            graph.keep_last_as(Keeping::InTransit(Some(Rc::new(move |step| {
+                let mut agenda = agenda.borrow_mut();
+                let end = agenda.due_by(Time::MAX);
+                end.map(|end| outlet.push_at(step, end.saturating_sub(1), agenda.pop())).is_some()
+            }))));
+        }
         let saved_output = SavedWatermark::new(graph.host(name), &output);
         let closer = WindowTrigger {
             agenda,

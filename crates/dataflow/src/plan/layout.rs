@@ -11,7 +11,7 @@
 //! ```
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -23,6 +23,7 @@ use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{KeyGroup, KeyGroups};
 
 use super::binding::Binding;
+use super::carryover::{Carryover, StoreId};
 use super::outline::Outline;
 use super::wiring::Wiring;
 use crate::api::Definition;
@@ -59,6 +60,11 @@ impl Stage {
         self.owners.len() as u32
     }
 
+    /// Whether each key has the same task in both.
+    pub fn is_dealt_like(&self, other: &Self) -> bool {
+        (self.tasks, &self.owners) == (other.tasks, &other.owners)
+    }
+
     /// The task for a key's hash: always one that has the partition for that hash.
     pub fn task_for(&self, hash: u32) -> u32 {
         self.owner_of(KeyGroups::new(self.partitions(), self.tasks).of(hash))
@@ -73,7 +79,7 @@ impl Stage {
         partition + share % self.sharers(partition) * partitions
     }
 
-    /// For each of its tasks, the tasks of the same stage in the `old` generation that have some of its keys. A new
+    /// For each of its tasks, the tasks of this stage in the `old` generation that have some of its keys. A new
     /// partition counts as coming from the one whose output it shares.
     pub fn parents(&self, old: &PlannedJob, stage: usize) -> Vec<Vec<u32>> {
         let (outputs, old) = (old.output_partitions(), &old.layout.stages[stage]);
@@ -82,7 +88,7 @@ impl Stage {
             parents[self.owners[partition as usize] as usize]
                 .insert(old.owners[(partition % outputs) as usize]);
         }
-        for partition in 0..old.partitions() {
+        for partition in 0..old.partitions().min(self.partitions()) {
             let [ours, theirs] = [self, old].map(|it| it.sharers(partition));
             // The pairs of owners repeat after that many groups.
             for share in 0..ours / gcd(ours.into(), theirs.into()) as u32 * theirs {
@@ -146,7 +152,12 @@ pub struct PlannedJob {
 /// Which tasks of a job's old generation become which of the new.
 pub(crate) struct Ancestry {
     pub old: Rc<PlannedJob>,
-    /// By stage, and then by a new task's number in it: the numbers of its parents.
+    /// Set if the new generation replaces the old, and then with the old one's code once that has been found.
+    pub carryover: Option<Carryover>,
+    pub old_code: OnceCell<Definition>,
+    /// In a replacement, for each old and new stage between which state goes: as `parents`, for that new stage.
+    key_parents: BTreeMap<(usize, usize), Vec<Vec<u32>>>,
+    /// By stage, and then by a new task's number in it: the numbers of its parents. A replacement has only the first.
     pub parents: Vec<Vec<Vec<u32>>>,
     /// The same the other way round. A donor counts as a parent here.
     pub children: Vec<Vec<Vec<u32>>>,
@@ -163,6 +174,9 @@ pub(crate) struct Ancestry {
 impl Ancestry {
     fn new(old: Job, job: &Job, new: &Layout) -> Result<Self, DecodeError> {
         let old = Rc::new(PlannedJob::new(old.into())?);
+        if let Some(carryover) = Carryover::of(job)? {
+            return Ok(Self::of_replacement(old, carryover, new));
+        }
         let (mut parents, mut children) = (Vec::new(), Vec::new());
         for (number, (stage, before)) in new.stages.iter().zip(&old.layout.stages).enumerate() {
             let (its_parents, mut its_children) =
@@ -189,7 +203,65 @@ impl Ancestry {
             }
         }
         let gathers_watermarks = job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
-        Ok(Self { old, parents, children, donor, recipients, gainers, gathers_watermarks })
+        let (carryover, old_code, key_parents) = Default::default();
+        Ok(Self {
+            old,
+            carryover,
+            old_code,
+            key_parents,
+            parents,
+            children,
+            donor,
+            recipients,
+            gainers,
+            gathers_watermarks,
+        })
+    }
+
+    fn of_replacement(old: Rc<PlannedJob>, carryover: Carryover, new: &Layout) -> Self {
+        let stages = carryover.stores.iter().map(|it| (it.old.stage, it.new.stage));
+        let key_parents = BTreeSet::from_iter(stages.chain([(0, 0)]))
+            .into_iter()
+            .map(|(from, to)| ((from, to), new.stages[to].parents(&old, from)));
+        let key_parents = BTreeMap::from_iter(key_parents);
+        let (old_code, children, donor, recipients, gainers, gathers_watermarks) =
+            Default::default();
+        let (carryover, parents) = (Some(carryover), vec![key_parents[&(0, 0)].clone()]);
+        Self {
+            old,
+            carryover,
+            old_code,
+            key_parents,
+            parents,
+            children,
+            donor,
+            recipients,
+            gainers,
+            gathers_watermarks,
+        }
+    }
+
+    /// The new store that gets the entries of an old one, if any does.
+    pub fn heir_of(&self, old: StoreId) -> Option<StoreId> {
+        self.carryover.as_ref().map_or(Some(old), |it| it.heir_of(old))
+    }
+
+    /// For each task of a new stage, the numbers of the tasks of an old stage from which it gets state.
+    pub fn key_parents(&self, old_stage: usize, new_stage: usize) -> &[Vec<u32>] {
+        match self.carryover {
+            Some(_) => self.key_parents.get(&(old_stage, new_stage)).map_or(&[], |it| it),
+            None if old_stage == new_stage => &self.parents[new_stage],
+            None => &[],
+        }
+    }
+
+    /// The same the other way round.
+    pub fn key_children(&self, old_stage: usize, new_stage: usize) -> Vec<Vec<u32>> {
+        let mut children = vec![Vec::new(); self.old.layout.stages[old_stage].tasks as usize];
+        for (child, parents) in (0..).zip(self.key_parents(old_stage, new_stage)) {
+            parents.iter().for_each(|&parent| children[parent as usize].push(child));
+        }
+        children
     }
 
     /// The new tasks of this stage that need the watermarks of all its old ones. Before format 22, each
@@ -224,6 +296,21 @@ impl PlannedJob {
         })
     }
 
+    /// Gives its tasks the code of the job that they replace, if that is among these.
+    pub fn with_old_code(self, definitions: &[Definition]) -> Self {
+        if let Some(ancestry) = &self.ancestry {
+            let code = &ancestry.old.job.plan.release.code;
+            let found = Definition::find(definitions, &code.kind, Some(code.version));
+            found.into_iter().for_each(|it| _ = ancestry.old_code.set(it));
+        }
+        self
+    }
+
+    /// What it takes over, if it is replacing a job.
+    pub(crate) fn carryover(&self) -> Option<&Carryover> {
+        self.ancestry.as_ref()?.carryover.as_ref()
+    }
+
     /// How the code from which its tasks are made fits the job's state.
     pub fn bind(&self, definition: &Definition) -> Result<&Binding, TaskError> {
         let release = &self.job.plan.release;
@@ -249,6 +336,20 @@ impl PlannedJob {
             Some(wiring) => wiring.routed_by_partition.contains(&group),
             None => graph.needs_whole_partitions(group),
         }
+    }
+
+    /// Whether all events of a shuffle's group come one way, from a single sender.
+    pub(crate) fn has_lone_sender(&self, graph: &Graph, shuffle: usize) -> bool {
+        let (it, carrier) = (&graph.shuffles[shuffle], graph.carrier(shuffle));
+        self.senders(it.from) == 1
+            && graph.members(it.group).into_iter().all(|it| graph.carrier(it) == carrier)
+    }
+
+    /// Whether the events of a shuffle wait for their turn in a sorter.
+    pub(crate) fn sorts(&self, graph: &Graph, shuffle: usize) -> bool {
+        let mut members = graph.members(graph.shuffles[shuffle].group).into_iter();
+        members.any(|it| graph.shuffles[it].received.needs_order())
+            && !self.has_lone_sender(graph, shuffle)
     }
 
     /// The stages that the job's task with this index runs, and its number within them. That is one

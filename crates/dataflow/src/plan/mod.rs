@@ -7,28 +7,31 @@
 //! So are outputs, once `fitting` has made them suit the job.
 
 pub(crate) mod binding;
+pub(crate) mod carryover;
 mod existing_outputs;
 pub(crate) mod history;
 mod layout;
 pub(crate) mod outline;
 mod planner;
 mod repartition;
+mod replacement;
 mod rescale;
 pub(crate) mod wiring;
 
+use tagline_log::ShardId;
 use tagline_metadata::{Access, Catalog, Plan, StreamUse, TaskPlan};
 use tagline_state::encoding::put;
 
 use crate::api::Definition;
 use crate::error::PlanError;
-use crate::graph::Params;
+use crate::graph::{Graph, Params};
 use layout::{Stage, events_space};
 use outline::Outline;
 use planner::{Planner, Use, deal};
 use wiring::Wiring;
 
-pub(crate) use layout::Layout;
 pub use layout::PlannedJob;
+pub(crate) use layout::{Ancestry, Layout};
 pub use rescale::{RescaleSpec, Rescaling};
 
 /// How a job is to be started.
@@ -56,6 +59,17 @@ impl JobSpec {
                 .partitions
                 .is_none_or(|count| outputs.all(|it| it.homes.len() == count as usize))
     }
+}
+
+/// How many tasks each stage has, and for each of its partitions the shard and the task.
+struct Seats {
+    /// Those of the outputs.
+    partitions: u32,
+    /// A job's only task runs every stage, and shuffles to itself.
+    is_lone: bool,
+    counts: Vec<u32>,
+    homes: Vec<Vec<ShardId>>,
+    owners: Vec<Vec<u32>>,
 }
 
 fn unfit<T>(reason: String) -> Result<T, PlanError> {
@@ -108,20 +122,34 @@ impl Definition {
             homes[stage] = planner.place(stage, counts[stage], partitions)?;
         }
 
-        // If an input is wider than the outputs, several of its partitions share one of theirs.
-        let lanes = planner.widest(Access::Read).unwrap_or(0).max(partitions);
-        homes[0] = homes[0].iter().copied().cycle().take(lanes as usize).collect();
+        planner.add_lanes(&mut homes[0]);
+        let owners = counts.iter().zip(&homes).map(|(&count, homes)| deal(homes, count)).collect();
+        let seats = Seats { partitions, is_lone: tasks == Some(1), counts, homes, owners };
+        let mut plan = self.assemble(spec, (&graph, &planner), seats, catalog, is_free)?;
+        if let Some(job) = catalog.job(name) {
+            plan.release = plan.release.recorded_as(&job.plan.release);
+        }
+        Ok(plan)
+    }
 
-        // A job's only task runs every stage, and shuffles to itself.
-        let is_lone = tasks == Some(1);
+    /// The plan of a new job whose tasks are to be so.
+    fn assemble(
+        &self,
+        spec: &JobSpec,
+        (graph, planner): (&Graph, &Planner<'_>),
+        Seats { partitions, is_lone, counts, homes, owners }: Seats,
+        catalog: &Catalog,
+        is_free: impl Fn(&str) -> bool,
+    ) -> Result<Plan, PlanError> {
         if is_lone && homes.iter().flatten().any(|&it| it != homes[0][0]) {
             return unfit("the job's outputs are on different shards; use more tasks".into());
         }
 
-        let (mut stages, mut tasks, outline) = (Vec::new(), Vec::new(), Outline::draw(&graph));
-        for (number, (&count, homes)) in counts.iter().zip(&homes).enumerate() {
+        let (mut stages, mut tasks, outline) = (Vec::new(), Vec::new(), Outline::draw(graph));
+        for (number, ((&count, homes), owners)) in counts.iter().zip(&homes).zip(owners).enumerate()
+        {
             let first_task = if is_lone { 0 } else { tasks.len() as u32 };
-            let stage = Stage { first_task, tasks: count, owners: deal(homes, count) };
+            let stage = Stage { first_task, tasks: count, owners };
             let name = &outline.stages[number].name;
             let streams = planner.streams_of(|stage| is_lone || stage == number);
             let shuffles = || graph.shuffles.iter().enumerate();
@@ -154,14 +182,9 @@ impl Definition {
             let priority = inlet.map(|inlet| inlet.priority()).unwrap_or_default();
             StreamUse { name: name.into(), access: *access, homes, priority }
         };
-        let release = self.release(&spec.params)?;
-        let release = match catalog.job(name) {
-            Some(job) => release.recorded_as(&job.plan.release),
-            None => Wiring::new(&graph).record(&graph, release),
-        };
         Ok(Plan {
-            name: name.into(),
-            release,
+            name: spec.name.as_deref().unwrap_or(self.kind()).into(),
+            release: Wiring::new(graph).record(graph, self.release(&spec.params)?),
             streams: planner.streams.iter().map(stream).collect(),
             spaces: 1 + 2 * graph.shuffles.len() as u32,
             tasks,

@@ -203,6 +203,23 @@ impl<'a> Planner<'a> {
         Ok(homes)
     }
 
+    /// Whether some output of the stage has its shards already.
+    pub fn is_tied(&self, stage: usize) -> bool {
+        self.graph.written_by(stage).any(|it| self.homes(it).is_some())
+    }
+
+    /// Puts a stage that is not tied on these shards.
+    pub fn place_on(&mut self, stage: usize, homes: &[ShardId]) {
+        self.settle(self.graph.written_by(stage), homes);
+    }
+
+    /// Extends the first stage's homes to all of its partitions. If an input is wider than the outputs, several of its
+    /// partitions share one of theirs.
+    pub fn add_lanes(&self, homes: &mut Vec<ShardId>) {
+        let lanes = (self.widest(Access::Read).unwrap_or(0) as usize).max(homes.len());
+        *homes = homes.iter().copied().cycle().take(lanes).collect();
+    }
+
     fn settle(&mut self, streams: impl Iterator<Item = &'a str>, homes: &[ShardId]) {
         let placed = || Use { access: Access::Write, homes: Some(homes.to_vec()) };
         self.streams.extend(streams.map(|name| (name, placed())));

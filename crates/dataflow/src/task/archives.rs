@@ -4,13 +4,14 @@
 //! rescale. The catalog keeps those tags of earlier generations that some task reports.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::rc::Rc;
 
 use tagline_log::{Position, ShardId, Stamp, Tag};
 use tagline_state::Page;
 
 use super::Part;
 use super::marker::Marker;
-use super::operator_chain::OperatorChain;
+use super::operator_chain::{LaneStore, OperatorChain};
 use crate::api::SharedArena;
 use crate::plan::PlannedJob;
 
@@ -56,13 +57,21 @@ pub(super) fn assign_tags(wiring: &PlannedJob, task: u32, lanes: &[OperatorChain
     }
 }
 
-/// Has a new task's lane take on the archives of these lanes of its parents. If it `is_regrouped`, so do others.
-pub(super) fn inherit(heir: &OperatorChain, parents: &[&OperatorChain], is_regrouped: bool) {
-    for (at, (_, arena)) in heir.graph.archives.iter().enumerate() {
-        let theirs = Vec::from_iter(parents.iter().map(|it| it.graph.archives[at].1.borrow()));
-        let theirs = Vec::from_iter(theirs.iter().map(|it| &**it));
-        arena.borrow_mut().inherit_archives(&theirs, is_regrouped);
-    }
+/// Has a new task's store take on the archives of these stores of its parents. If it `is_regrouped`, so do others.
+pub(super) fn inherit(heir: LaneStore<'_>, parents: &[LaneStore<'_>], is_regrouped: bool) {
+    let Some(arena) = archived_arena(heir) else { return };
+    let theirs =
+        Vec::from_iter(parents.iter().filter_map(|&it| archived_arena(it)).map(|it| it.borrow()));
+    arena
+        .borrow_mut()
+        .inherit_archives(&Vec::from_iter(theirs.iter().map(|it| &**it)), is_regrouped);
+}
+
+fn archived_arena((lane, store): LaneStore<'_>) -> Option<&SharedArena> {
+    let is_part = |arena: &&SharedArena| {
+        store.parts().any(|it| std::ptr::addr_eq(Rc::as_ptr(it), Rc::as_ptr(arena)))
+    };
+    arenas(std::slice::from_ref(lane)).find(is_part)
 }
 
 pub(super) fn trims(lanes: &[OperatorChain]) -> impl Iterator<Item = (ShardId, Tag, Stamp)> {

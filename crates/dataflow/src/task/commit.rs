@@ -60,6 +60,11 @@ impl CommitPolicy {
         self.changed_at.get_or_insert(now);
         self.is_awaited = true;
     }
+
+    /// Has the next commit announce any new watermark, however recent the last one was.
+    pub fn allow_watermarks(&mut self) {
+        self.next_watermark = Duration::ZERO;
+    }
 }
 
 impl Task {

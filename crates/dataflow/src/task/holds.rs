@@ -146,7 +146,8 @@ impl Task {
 
     /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
     pub fn sweep(&mut self) -> Option<HoldsAndTrims> {
-        if !self.is_confirmed() || self.handover.has_ended() {
+        // Once its first stage has ended, its cursors pass input that it leaves to another.
+        if !self.is_confirmed() || self.handover.has_ended() || self.handover.ended_stages > 0 {
             return None;
         }
         let ready = self.pinning.prepared.take_if(|(place, _)| self.markers.is_saved_to(*place));

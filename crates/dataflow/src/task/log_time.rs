@@ -37,7 +37,7 @@ impl Task {
     /// Notes that it has taken a slice at this position. Tables are read in the log's order, so every
     /// version before that in the same feed has been taken too.
     pub(super) fn raise_frontiers(&mut self, feed: InputGroup, position: Time) {
-        if !self.lanes[0].graph.reads_tables() {
+        if !self.lanes[0].graph.reads_tables() || self.handover.ended_stages > 0 {
             return;
         }
         for &(its_feed, input) in self.inputs.roles.values() {

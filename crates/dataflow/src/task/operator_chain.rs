@@ -19,7 +19,7 @@ use super::{Origin, Task, TaskError};
 use crate::api::Definition;
 use crate::graph::blocked_events::{Action, BlockedEvent};
 use crate::graph::shuffle::ShuffleMode;
-use crate::graph::{Due, Graph, OperatorContext};
+use crate::graph::{Due, Graph, NamedStore, OperatorContext};
 use crate::plan::PlannedJob;
 use crate::watermark::Watermark;
 
@@ -48,6 +48,9 @@ pub(super) struct OperatorChain {
     pub sorters: Vec<Sorter>,
 }
 
+/// A store, after the lane that has it.
+pub(super) type LaneStore<'a> = (&'a OperatorChain, &'a NamedStore);
+
 impl OperatorChain {
     /// A lane of the task that has this `number` in its stage.
     pub fn new(
@@ -67,13 +70,12 @@ impl OperatorChain {
             let (members, carrier) = (graph.members(shuffle.group), graph.carrier(at));
             let carried =
                 Vec::from_iter(members.iter().filter(|&&it| graph.carrier(it) == carrier));
-            let is_alone = carried.len() == members.len() && wiring.senders(shuffle.from) == 1;
+            let is_alone = wiring.has_lone_sender(&graph, at);
             if is_alone {
                 shuffle.received.note_lone_sender();
             }
-            let needs_order = members.iter().any(|&it| graph.shuffles[it].received.needs_order());
-            let is_sorted = needs_order && !is_alone;
-            let is_timed = needs_order || is_alone;
+            let is_sorted = wiring.sorts(&graph, at);
+            let is_timed = is_sorted || is_alone;
             let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
             let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
             // A stamp counts only the watermarks that the event holds back while it waits to be sorted.

@@ -153,6 +153,14 @@ impl Sorter {
         [self.group.waiting.store(), self.overflow.clone()]
     }
 
+    pub fn first_shuffle(&self) -> usize {
+        self.group.members[0].shuffle
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ranks.len() == 0
+    }
+
     pub fn sorts(&self, shuffle: usize) -> bool {
         self.announced(shuffle).is_some()
     }
@@ -168,10 +176,11 @@ impl Sorter {
     }
 
     /// Before it resumes, takes those of a parent's next waiting events that pass a test of their shuffle, their
-    /// sender and their bytes. Says whether that was all of them.
+    /// sender and their bytes. `heir_of` gives its own number for each of the parent's shuffles. Says whether that was all of them.
     pub fn inherit(
         &mut self,
         parent: &mut Self,
+        heir_of: impl Fn(usize) -> Option<usize>,
         mut is_own: impl FnMut(usize, u32, &[u8]) -> Result<bool, DecodeError>,
     ) -> Result<bool, DecodeError> {
         let (theirs, mut bytes) = (&mut parent.group.waiting, 0);
@@ -187,8 +196,11 @@ impl Sorter {
         while bytes < STEP_BYTES
             && let Some((arrival, hint)) = places.pop()
         {
-            let waiting =
+            let mut waiting =
                 theirs.read_hinted(&arrival, hint, Waiting::clone).expect("it was listed");
+            for shuffle in [&mut waiting.shuffle, &mut waiting.sender.0] {
+                *shuffle = heir_of(*shuffle).ok_or(DecodeError)?;
+            }
             bytes += size_of::<Waiting>() + waiting.event.0.len();
             if is_own(waiting.shuffle, waiting.sender.1, &waiting.event.0)? {
                 self.group.waiting.insert_new(&self.next_arrival, waiting);

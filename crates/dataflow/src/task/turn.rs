@@ -47,6 +47,9 @@ impl Task {
                 else {
                     break;
                 };
+                if self.has_ended_for(&slice) {
+                    continue;
+                }
                 self.step.schemas.enter(feed);
                 if self.is_on_probation(feed, &slice, unpacker)? {
                     if self.step.awaits_schema() {
@@ -76,6 +79,7 @@ impl Task {
         let does_chores = !self.is_moving_state();
         let step = &mut self.step;
         for (index, lane) in self.lanes.iter_mut().enumerate() {
+            lane.wake.take_if(|_| lane.stage < self.handover.ended_stages);
             if lane.wake.is_none_or(|wake| wake > now) {
                 continue;
             }

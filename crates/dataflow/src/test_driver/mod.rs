@@ -5,6 +5,7 @@ mod chain;
 #[cfg(test)]
 mod format_18;
 mod lookup;
+mod replace;
 mod rescale;
 mod scheduler;
 mod services;
@@ -77,6 +78,8 @@ pub struct Rehearsal {
     definition: Definition,
     /// The one before the last upgrade.
     previous: Option<Definition>,
+    /// That of the job which it has replaced last.
+    replaced: Option<Definition>,
     catalog: Catalog,
     wiring: Rc<PlannedJob>,
     tasks: Vec<Reader>,
@@ -193,6 +196,7 @@ impl Rehearsal {
         let mut rehearsal = Self {
             definition,
             previous: None,
+            replaced: None,
             catalog,
             wiring: Rc::new(PlannedJob::new(job.clone()).expect("the layout was just written")),
             tasks: Vec::new(),
@@ -398,7 +402,9 @@ impl Rehearsal {
 
     /// A new task that has replayed its changelog, as a standby has.
     fn follower(&self, wiring: &Rc<PlannedJob>, index: u32) -> Result<Task, TaskError> {
-        let mut task = Task::new(&self.definition, wiring.clone(), index)?;
+        let is_replaced = wiring.job.id != self.wiring.job.id && self.wiring.carryover().is_some();
+        let definition = self.replaced.filter(|_| is_replaced).unwrap_or(self.definition);
+        let mut task = Task::new(&definition, wiring.clone(), index)?;
         task.attach(&self.memory);
         let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
         let last = changelog.clone().next_back();

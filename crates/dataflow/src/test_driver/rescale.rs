@@ -24,12 +24,17 @@ impl Rehearsal {
         let rescaling = self.definition.rescale(job, spec, &self.catalog)?;
         let Some(edit) = &rescaling.edit else { return Ok(rescaling.stages) };
         let changes = self.catalog.judge(edit).map_err(|it| PlanError::Unfit(it.to_string()))?;
-        self.change_catalog(&changes);
+        self.add_generation(&changes);
+        Ok(rescaling.stages)
+    }
+
+    /// Makes the changes that begin a rescale, and starts the new tasks.
+    pub(super) fn add_generation(&mut self, changes: &[Change]) {
+        self.change_catalog(changes);
         for index in 0..self.wiring.job.plan.tasks.len() as u32 {
             let task = self.follower(&self.wiring, index).and_then(|task| self.take_over(task));
             self.tasks.push(task.unwrap_or_else(|fault| panic!("{fault}")));
         }
-        Ok(rescaling.stages)
     }
 
     /// Whether some tasks from before the last [rescale](Rehearsal::rescale) are still there.
@@ -58,7 +63,8 @@ impl Rehearsal {
         let catalog = &mut self.catalog;
         changes.iter().for_each(|change| catalog.apply(change));
         let job = catalog.job(&self.wiring.job.plan.name).expect("it is never removed").clone();
-        self.wiring = Rc::new(PlannedJob::new(job).expect("the layout was written here"));
+        let planned = PlannedJob::new(job).expect("the layout was written here");
+        self.wiring = Rc::new(planned.with_old_code(self.replaced.as_slice()));
         self.log
             .retain(|&tag, _| !catalog.is_dead_space(tag.space()) && !catalog.is_abandoned(tag));
         self.tasks.retain(|reader| catalog.jobs.contains_key(&reader.task.id().job));

@@ -3,6 +3,8 @@
 //! A rescale replaces all of a job's tasks by a new *generation*. That is a [`Job`] with an id and spaces of its
 //! own, which takes the name. The old generation stays listed beside it until it has handed everything over,
 //! and is then deleted like any job, but for the spaces that its successor still needs.
+//!
+//! A *replacement* goes the same way, to a generation that has other code, stages or streams.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,7 +12,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tagline_log::{FieldSince, ShardId, Tag};
 
-use crate::{Catalog, Job, JobId, Plan};
+use crate::{Catalog, CodeVersion, Job, JobId, Plan};
 
 /// All that rescales have added to a job. It is empty until the first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +51,22 @@ pub struct Rescale {
     /// That is the least of what the old tasks have reported, once all that read inputs have closed.
     #[serde(with = "FieldSince::<22>")]
     pub least_watermarks: Option<InputWatermarks>,
+    /// Set if the new generation is a changed job, and not the same one with other tasks.
+    #[serde(with = "FieldSince::<22>")]
+    pub replaced: Option<ReplacedJob>,
+}
+
+/// What else sets the old generation apart, if the job is being replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplacedJob {
+    /// Its [`Job::stream_spaces`].
+    pub stream_spaces: Vec<u32>,
+    /// Its [`Job::revision`].
+    pub revision: u32,
+    /// Its [`Job::schema_history`].
+    pub schema_history: Vec<u8>,
+    /// What the new generation keeps of it. Only the job's program looks into this.
+    pub carryover: Vec<u8>,
 }
 
 /// The least watermark among some partitions of each input, by its space.
@@ -116,7 +134,25 @@ impl Job {
         let Generation { id, first_space, plan } = rescale.from.clone();
         let clock_space = self.lineage.clock_space.filter(|&space| space != first_space);
         let lineage = Lineage { clock_space, ..Lineage::default() };
-        Some(Self { id, first_space, plan, lineage, ..self.clone() })
+        let old = Self { id, first_space, plan, lineage, ..self.clone() };
+        Some(match rescale.replaced.clone() {
+            Some(ReplacedJob { stream_spaces, revision, schema_history, .. }) => {
+                Self { stream_spaces, revision, schema_history, ..old }
+            }
+            None => old,
+        })
+    }
+
+    /// The replacement of which it is either generation, if one is under way.
+    pub fn replacement(&self) -> Option<&ReplacedJob> {
+        self.lineage.rescale.as_ref()?.replaced.as_ref()
+    }
+
+    /// The code that a worker needs for its tasks. Those that replace a job read its state with its own code.
+    pub fn needed_codes(&self) -> impl Iterator<Item = &CodeVersion> {
+        let rescale = self.lineage.rescale.iter().filter(|it| !it.is_handed_over);
+        let replaced = rescale.filter(|it| it.replaced.is_some());
+        replaced.map(|it| &it.from.plan.release.code).chain([&self.plan.release.code])
     }
 
     /// The group of its task with this index, once that has been told to change over.

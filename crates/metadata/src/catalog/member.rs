@@ -86,3 +86,10 @@ pub struct Worker {
     #[serde(with = "FieldSince::<19>")]
     pub threads: u32,
 }
+
+impl Worker {
+    /// Whether it has all the code that the job's tasks need.
+    pub fn can_run(&self, job: &crate::Job) -> bool {
+        job.needed_codes().all(|code| self.codes.contains(code))
+    }
+}

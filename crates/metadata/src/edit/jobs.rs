@@ -132,9 +132,17 @@ impl Catalog {
         Ok(Job { previous: Some(previous), ..job })
     }
 
-    /// A sink's rejects are no results that another job could double, so it leaves a stream's mark as it was.
     pub(super) fn remove_job(&self, job: &Job) -> Vec<Change> {
-        let outputs = self.streams.values().filter(|stream| stream.owner == Some(job.id));
+        let generations = self.outgoing(job).map(|old| old.id).into_iter().chain([job.id]);
+        let freed = generations.clone().flat_map(|id| self.free_outputs(id, job));
+        freed.chain(generations.map(Change::JobGone)).collect()
+    }
+
+    /// Lets others write the outputs of one of a job's generations.
+    ///
+    /// A sink's rejects are no results that another job could double, so it leaves a stream's mark as it was.
+    pub(super) fn free_outputs(&self, generation: JobId, job: &Job) -> Vec<Change> {
+        let outputs = self.streams.values().filter(|stream| stream.owner == Some(generation));
         let freed = outputs.map(|stream| {
             let former_owner = match job.plan.connector {
                 Some(_) => stream.former_owner.clone(),
@@ -142,8 +150,7 @@ impl Catalog {
             };
             Stream { owner: None, former_owner, ..Stream::clone(stream) }.into()
         });
-        let generations = self.outgoing(job).map(|old| old.id).into_iter().chain([job.id]);
-        freed.chain(generations.map(Change::JobGone)).collect()
+        freed.collect()
     }
 
     /// Refuses these outputs to a new job if a removed job has written any of them.

@@ -11,6 +11,7 @@ mod evolution;
 mod formats;
 mod jobs;
 mod nodes;
+mod replace;
 mod rescale;
 mod streams;
 mod users;
@@ -25,6 +26,7 @@ use tagline_log::{NodeId, ShardId};
 use crate::catalog::Subject;
 pub use additions::Addition;
 pub use evolution::Evolution;
+pub use replace::ReplacementPlan;
 pub use rescale::RescalePlan;
 
 use crate::{
@@ -139,6 +141,10 @@ pub enum Edit {
     /// Sets [`Catalog::followed_registry`].
     #[serde(with = "tagline_log::VariantSince::<22>")]
     FollowRegistry(Option<crate::FollowedRegistry>),
+    /// Has a changed job go on from the last markers of the one with its name. The controller sees that through,
+    /// and [`Self::CancelRescale`] calls it off.
+    #[serde(with = "VariantSince::<22>")]
+    ReplaceJob(ReplacementPlan),
 }
 
 impl Edit {
@@ -155,7 +161,7 @@ impl Edit {
     /// The streams and jobs whose changes the shards must know of before it is answered.
     pub fn subjects(&self) -> Vec<Subject> {
         match self {
-            Self::StartJob { plan, .. } => {
+            Self::StartJob { plan, .. } | Self::ReplaceJob(ReplacementPlan { plan, .. }) => {
                 let streams = plan.streams.iter().map(|used| Subject::Stream(used.name.clone()));
                 streams.chain([Subject::Job(plan.name.clone())]).collect()
             }
@@ -234,10 +240,12 @@ pub enum Rejection {
     #[error("the job cannot be rescaled: {0}")]
     Unscalable(String),
     /// The edit must wait until a rescale is over.
-    #[error("job {0} is being rescaled; wait for that to end, which `tagline job show {0}` shows")]
+    #[error(
+        "job {0} is being rescaled or replaced; wait for that to end, which `tagline job show {0}` shows"
+    )]
     Rescaling(String),
     /// It is too late to call a rescale off.
-    #[error("the tasks of job {0} have begun to hand over; let that end, and then rescale it back")]
+    #[error("the tasks of job {0} have begun to hand over; let that end, and then change it back")]
     HandingOver(String),
     /// No worker has the code to which a running job is to be upgraded.
     #[error("no worker has {0}; start some first")]
@@ -331,6 +339,7 @@ impl Catalog {
             }
             Edit::StopJob(name) => return self.stop_job(name),
             Edit::RescaleJob { name, from, plan } => return self.rescale_job(name, *from, plan),
+            Edit::ReplaceJob(plan) => return self.replace_job(plan),
             Edit::CancelRescale(name) => return self.cancel_rescale(name),
             Edit::RemoveJob(name) => return Ok(self.remove_job(&self.known_job(name)?)),
             Edit::Configure(changes) => {

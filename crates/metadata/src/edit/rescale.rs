@@ -59,15 +59,13 @@ impl Catalog {
             hands_over_time: true,
             gathers_watermarks: self.format() >= 22 && self.grown_inputs(&plan).next().is_some(),
             least_watermarks: None,
+            replaced: None,
         };
-        let mut old = Job { lineage: Lineage { rescale: Some(rescale), ..old.lineage }, ..old };
-        let lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
-        let mut new = Job { id, plan, first_space, lineage, ..old.clone() };
+        let [old, mut new] = generations(old, rescale, first_space, plan);
         if new.plan.release != old.plan.release {
             (new.revision, new.previous) = (old.revision + 1, None);
         }
-        old.plan.name += OUTGOING_SUFFIX;
-        Ok(self.pass_outputs(old.id, id).chain([old.into(), new.into()]).collect())
+        Ok(self.pass_outputs(old.id, &new).chain([old.into(), new.into()]).collect())
     }
 
     /// Refuses a rescale while something else is changing the job's tasks.
@@ -165,13 +163,18 @@ impl Catalog {
             return Err(Rejection::HandingOver(name.into()));
         }
         (old.plan.name, old.plan.standbys) = (new.plan.name, new.plan.standbys);
-        let outputs = self.pass_outputs(new.id, old.id);
+        let outputs = self.pass_outputs(new.id, &old);
         Ok(outputs.chain([Change::JobGone(new.id), old.into()]).collect())
     }
 
-    fn pass_outputs(&self, from: JobId, to: JobId) -> impl Iterator<Item = Change> {
-        let outputs = self.streams.values().filter(move |stream| stream.owner == Some(from));
-        outputs.map(move |stream| Stream { owner: Some(to), ..Stream::clone(stream) }.into())
+    /// Gives the outputs of one generation to another. Nobody gets those that it does not write.
+    fn pass_outputs(&self, from: JobId, to: &Job) -> impl Iterator<Item = Change> + use<> {
+        let outputs = self.streams.values().filter(|stream| stream.owner == Some(from));
+        let passed = outputs.map(|stream| {
+            let owner = to.stream_spaces.contains(&stream.space).then_some(to.id);
+            Stream { owner, ..Stream::clone(stream) }.into()
+        });
+        Vec::from_iter(passed).into_iter()
     }
 
     /// The old generation of a job that is being rescaled.
@@ -220,6 +223,16 @@ impl Catalog {
     }
 }
 
+/// The old generation and the new, at the start of a rescale. In all else the new one is like the old.
+pub(super) fn generations(old: Job, rescale: Rescale, first_space: u32, plan: Plan) -> [Job; 2] {
+    let id = rescale.to;
+    let mut old = Job { lineage: Lineage { rescale: Some(rescale), ..old.lineage }, ..old };
+    let lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
+    let new = Job { id, plan, first_space, lineage, ..old.clone() };
+    old.plan.name += OUTGOING_SUFFIX;
+    [old, new]
+}
+
 /// The least watermark of each input, once the last group has closed. That has all tasks of the first stage.
 fn least_watermarks<'a>(
     rescale: &Rescale,
@@ -248,8 +261,9 @@ fn settle(catalog: &Catalog, job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
     let moved = needed.iter().filter(|&&it| catalog.format() >= 22 && catalog.times_moved(it) > 0);
     let homes = moved.map(|&it| (it, catalog.shards_of([it].into_iter()).collect())).collect();
     let lineage = Lineage { clock_space, changelogs: needed, homes, rescale: None };
-    let gone = rescale.map(|rescale| Change::JobGone(rescale.from.id));
-    [Job { lineage, ..job.clone() }.into()].into_iter().chain(gone).collect()
+    let old = rescale.map(|rescale| rescale.from.id);
+    let freed = old.into_iter().flat_map(|old| catalog.free_outputs(old, job));
+    freed.chain([Job { lineage, ..job.clone() }.into()]).chain(old.map(Change::JobGone)).collect()
 }
 
 /// How many groups should have been told to change over, if the new tasks have come to these `steps`.

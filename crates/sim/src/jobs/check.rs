@@ -7,6 +7,7 @@ use tagline_metadata::{Job, TaskId};
 
 use super::consumer::Output;
 use super::job::{Entry, Noted, Payment, WINDOW_MS};
+use super::replacement::{editions_change_at_one_cut, signed_amount};
 use crate::check::{Verdict, require};
 use crate::world::{Appends, Fences};
 use crate::{Breach, Promise};
@@ -24,6 +25,7 @@ pub(super) fn judge(run: &Run) -> Vec<Breach> {
     let verdicts = [
         (Promise::ExactlyOnce, each_payment_counts_once(run)),
         (Promise::ExactlyOnce, each_window_closes_once_and_complete(run)),
+        (Promise::ExactlyOnce, editions_change_at_one_cut(run)),
         (Promise::InputOrder, accounts_follow_their_partitions(run)),
         (Promise::NoZombies, only_the_latest_instance_writes(run)),
     ];
@@ -36,7 +38,7 @@ fn each_payment_counts_once(run: &Run) -> Verdict {
     for (entry @ Entry { noted: Noted { payment, .. }, .. }, _) in run.output.entries.values() {
         require!(posted.insert((payment.partition, payment.number)), "{payment:?} came twice");
         let sent = &run.input[payment.partition as usize];
-        let recalled = Some(sent[payment.recalls as usize].amount);
+        let recalled = Some(sent[payment.recalls as usize].amount + signed_amount(run, entry));
         let due = Noted { payment: sent[payment.number as usize], seen: payment.number, recalled };
         require!(entry.noted == due, "the first stage made {:?} of {due:?}", entry.noted);
 

@@ -23,6 +23,7 @@ use tagline_stream::{
 use super::age::with_deadlines;
 use super::archive::with_archive;
 use super::grace::{late_payments, paired};
+use super::replacement::Edition;
 use super::shedding::with_hoard;
 
 pub(super) const TALLY: Definition = Definition::new("tally", |job| tally(job, None));
@@ -224,6 +225,7 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     let has_bulk_input = job.param("bulk", false);
     let forwards = job.param("forwarding", false);
     let is_late = job.param("late", false);
+    let edition = Edition::of(job);
     let mut read = |stream| {
         let source = Source::json(stream).timed_by(|payment: &Payment| payment.time);
         job.read(source).filter(|payment| payment.account.is_some())
@@ -254,11 +256,17 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
             amounts: state.expiring("amounts").on_demand(),
         })
     };
-    let mut by_account = if is_late { paired(noted) } else { noted }.key_by(payer);
+    let mut noted = if is_late { paired(noted) } else { noted };
     if forwards {
-        by_account = by_account.partitioned_by(Partitioner::Crc32).shuffled().key_by(payer);
+        noted = noted.key_by(payer).partitioned_by(Partitioner::Crc32).shuffled();
     }
-    let post = move |account: &mut Account, noted: Noted, out: &mut Out<'_, Entry>| {
+    let signed = noted.map(move |mut noted| {
+        edition.sign(0, &mut noted.recalled);
+        noted
+    });
+    let by_account = edition.hop(0, signed, payer).key_by(payer);
+    let post = move |account: &mut Account, mut noted: Noted, out: &mut Out<'_, Entry>| {
+        edition.sign(1, &mut noted.recalled);
         let (count, total) = (account.count + 1, account.total + noted.payment.amount);
         *account = Account { count, total, ballast: "#".repeat(ballast_bytes) };
         out.emit(Entry { noted, count, total, author: AUTHOR.get() });
@@ -275,6 +283,8 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     };
     entries.write(Sink::json(ENTRIES).keyed_by(account_of));
 
+    let has_window = partitioner.is_none() && !forwards;
+    let accounts = if has_window { edition.hop(1, accounts, |&it| it) } else { accounts };
     let accounts = accounts.key_by(|&it| it);
     let windows = match partitioner {
         Some(partitioner) => accounts.partitioned_by(partitioner).process_movable(|state| {

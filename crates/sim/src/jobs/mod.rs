@@ -24,6 +24,7 @@ mod packet_cost;
 mod producer;
 pub(crate) mod recovery;
 mod releases;
+mod replacement;
 mod rescale;
 pub(crate) mod shedding;
 pub(crate) mod tables;

@@ -33,19 +33,14 @@ impl Deployment {
     /// any workers, and a job whose state can move gets any partitioner, and more partitions if it
     /// can have them. Nobody is told yet.
     pub fn rescale(&mut self, world: &mut World, tasks: u32) -> bool {
-        let code = &self.job.plan.release.code;
-        let definition = Definition::find(
-            &[&[TALLY, MOVING, FOLLOWER, TABLES], &RELEASES[..]].concat(),
-            &code.kind,
-            Some(code.version),
-        );
-        let partitioner = (code.kind == MOVING.kind()).then(|| {
+        let definition = self.definition();
+        let partitioner = (definition.kind() == MOVING.kind()).then(|| {
             let next = Partitioner::ALL.choose(&mut world.rng).expect("there are some");
             ("partitioner".into(), next.to_string())
         });
         let input_partitions = (self.job.plan.release.params.contains_key("growing"))
             .then(|| (self.partitions(world) + world.rng.random_range(0..=2)).min(MAX_PARTITIONS));
-        let rescaling = definition.expect("it is a simulated job").rescale(
+        let rescaling = definition.rescale(
             &self.job,
             &RescaleSpec { partitioner, input_partitions, ..RescaleSpec::tasks(tasks) },
             &self.catalog,
@@ -53,13 +48,27 @@ impl Deployment {
         let Some(changes) = rescaling.ok().and_then(|it| self.catalog.judge(&it.edit?).ok()) else {
             return false;
         };
+        self.add_generation(world, &changes);
+        true
+    }
+
+    /// The job's code.
+    pub(super) fn definition(&self) -> Definition {
+        let (code, all) = (
+            &self.job.plan.release.code,
+            [&[TALLY, MOVING, FOLLOWER, TABLES], &RELEASES[..]].concat(),
+        );
+        Definition::find(&all, &code.kind, Some(code.version)).expect("it is a simulated job")
+    }
+
+    /// Makes the changes that begin a rescale or a replacement, and gives the new tasks to any workers.
+    pub(super) fn add_generation(&mut self, world: &mut World, changes: &[Change]) {
         self.former_jobs.push(self.job.clone());
-        self.change_generations(world, &changes);
+        self.change_generations(world, changes);
         for (task, _) in self.job.clone().tasks() {
             let &worker = self.duties.keys().choose(&mut world.rng).expect("there are workers");
             self.assign(task, worker);
         }
-        true
     }
 
     /// Takes the next step that the workers' last reports allow. Says whether there was one.
@@ -153,8 +162,13 @@ impl Rescaler {
         } else {
             let (is_wanted, tasks) =
                 (world.rng.random_bool(self.chance), world.rng.random_range(1..=12));
-            match !was_rescaling && is_wanted && deployment.rescale(world, tasks) {
+            let replaces = world.replaces_jobs && world.rng.random_ratio(3, 4);
+            let mut begin = || {
+                if replaces { deployment.replace(world) } else { deployment.rescale(world, tasks) }
+            };
+            match !was_rescaling && is_wanted && begin() {
                 false => return false,
+                true if replaces => "a replacement began",
                 true if kept > 0 => "began while state was in older changelogs",
                 true if tasks as usize > before => "began upwards",
                 true => "began downwards",

@@ -66,7 +66,8 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     world.client(deployment.producer).keeps_all = true;
     let ticker = deployment.start_ticker(world);
     let (mut manager, mut grower) = (Manager::new(world, deployment), Grower::default());
-    let rescaler = world.rng.random_ratio(1, 3).then(|| Rescaler::new(world, true));
+    let is_rescaled = world.rng.random_ratio(1, 3) || world.replaces_jobs;
+    let rescaler = is_rescaled.then(|| Rescaler::new(world, true));
 
     let end = ms(world.rng.random_range(5000..12_000));
     while world.now() < end {

@@ -32,15 +32,22 @@ const RESCALED: [Subject; 9] = [
     Subject::Releases,
 ];
 
+/// What [`Subject::Replace`] adds replacements to, besides those.
+const ALSO_REPLACED: [Subject; 4] =
+    [Subject::Archive, Subject::Chain, Subject::Tables, Subject::Repartition];
+
 pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, Breach> {
-    let is_rescaled = subject == Subject::Rescale;
+    world.replaces_jobs = subject == Subject::Replace;
+    let is_rescaled = subject == Subject::Rescale || world.replaces_jobs;
+    let subjects = [&RESCALED[..], if world.replaces_jobs { &ALSO_REPLACED } else { &[] }].concat();
     let subject =
-        if is_rescaled { RESCALED[world.rng.random_range(0..RESCALED.len())] } else { subject };
+        if is_rescaled { subjects[world.rng.random_range(0..subjects.len())] } else { subject };
     let is_rescaled = is_rescaled
         || subject == Subject::Repartition
         || matches!(subject, Subject::Chain | Subject::Archive) && world.rng.random();
     let is_growing = match subject {
         Subject::Age => return super::age::play(world, is_rescaled),
+        Subject::Tables => return super::tables::play(world),
         Subject::Backup => return super::live_backup::play(world, is_rescaled),
         Subject::Archive if world.rng.random_ratio(1, 3) => {
             return super::live_backup::play_variant(world, is_rescaled, Some("archiving"));

@@ -121,6 +121,8 @@ pub struct World {
     installed: BTreeMap<NodeId, u32>,
     /// Whether the nemesis also upgrades the cluster.
     pub(crate) has_upgrader: bool,
+    /// Whether whoever rescales jobs replaces them too.
+    pub(crate) replaces_jobs: bool,
     saboteur: BugInjector,
     wiretap: FenceLog,
     recoveries: Vec<tagline_log::recovery::Recovery>,
@@ -192,6 +194,7 @@ impl World {
             topologies: vec![topology],
             installed: BTreeMap::new(),
             has_upgrader: false,
+            replaces_jobs: false,
             saboteur: BugInjector::new(bug),
             wiretap: FenceLog::default(),
             recoveries: Vec::new(),

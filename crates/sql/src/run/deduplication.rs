@@ -16,13 +16,11 @@ type Judged = Either<Row, Rejected>;
 pub(super) fn run(rows: KeyedRows, time_key: usize, width: usize, name: &str) -> Stream<Judged> {
     let judged = rows.ahead().process(|state| {
         state.divide_by_key();
-        Deduplication {
-            time_key,
-            width,
-            seen: state.archived_once(name),
-            waiting: state.table(&format!("{name} waiting")),
-            timers: state.timers(&format!("{name} waits")),
-        }
+        let seen = state.archived_once(name);
+        let (waiting, timers) = state.in_transit(|state| {
+            (state.table(&format!("{name} waiting")), state.timers(&format!("{name} waits")))
+        });
+        Deduplication { time_key, width, seen, waiting, timers }
     });
     judged.unordered()
 }

@@ -10,13 +10,11 @@ use crate::value::{GroupKey, PackedRow, Row, Value};
 pub(super) fn run(rows: KeyedRows, limit: usize, width: usize, name: &str) -> Flow {
     let first = rows.ahead().process(|state| {
         state.divide_by_key();
-        FirstLogged {
-            limit,
-            width,
-            given: state.table(name),
-            waiting: state.sorted_lists(&format!("{name} waiting")),
-            timers: state.timers(&format!("{name} waits")),
-        }
+        let given = state.table(name);
+        let (waiting, timers) = state.in_transit(|state| {
+            (state.sorted_lists(&format!("{name} waiting")), state.timers(&format!("{name} waits")))
+        });
+        FirstLogged { limit, width, given, waiting, timers }
     });
     Flow::Rows(first.unordered())
 }

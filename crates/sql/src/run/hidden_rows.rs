@@ -6,7 +6,7 @@ use tagline_stream::{SortedLists, State, Table};
 use super::flow::{Change, Changes};
 use super::row_index::RowIndex;
 
-const NAME: &str = "rows that share a key";
+pub(super) const NAME: &str = "rows that share a key";
 /// A key's recent rows, which are logged together, are at most so many and so long.
 const MAX_RECENT_ROWS: usize = 16;
 const MAX_RECENT_BYTES: usize = 16 << 10;

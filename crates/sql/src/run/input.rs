@@ -78,6 +78,11 @@ impl KeySplitter {
         }
     }
 
+    /// Whether its keys are the texts of records' keys.
+    pub fn writes_keys(&self) -> bool {
+        self.writer.is_some()
+    }
+
     /// The values of a key that it has made. There are none if the key can be no record's.
     pub fn values_of(&self, key: &GroupKey) -> Option<Row> {
         let values = Row::from_iter(key.0.values());

@@ -14,6 +14,7 @@ mod deduplication;
 mod first_logged;
 mod flow;
 mod hidden_rows;
+mod identity;
 mod input;
 mod join;
 mod join_conversion;
@@ -31,6 +32,7 @@ mod sink;
 mod top_n;
 mod window;
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use tagline_stream::{Definition, Job, Sink};
@@ -41,6 +43,7 @@ pub(crate) use scan::{BATCH_PARAM, END_HEADER};
 use self::calculation::Calculation;
 use self::conversion::{ByEra, Switch};
 use self::flow::{ChangeMode, Flow};
+use self::identity::Choices;
 use self::input::{Input, KeySplitter};
 use self::rejects::Rejects;
 use self::scan::Scans;
@@ -77,7 +80,7 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
     }
 });
 
-fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
+fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input)> {
     let stored = job.param(PLAN_PARAM, StoredPlan::default());
     let (version, plan) = (stored.version(), stored.plan?);
     if plan.closes_sessions_at_once {
@@ -107,10 +110,16 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Plan, Input)> {
         root.append_places(version.unwrap_or_default());
         root
     });
+    let roots = Rc::new(roots);
     let scans = Scans::new(job, roots.each_ref(), &switch, can_end, reads_schemas);
     let needs = Needs { is_on_time: false, eras: correction.is_some_and(|it| it.rewrites_upserts) };
-    let result =
-        Builder { scans, rejects, switch }.input(roots.each_ref(), needs, plan.upsert_key());
+    // The state of a job that is converted is as the corrected plan would have made it.
+    let current = usize::from(!matches!(switch, Switch::Off));
+    let mut builder = Builder { scans, rejects, switch, current, choices: Choices::default() };
+    let result = builder.input(roots.each_ref(), needs, plan.upsert_key());
+    let plan = Rc::new(plan);
+    let (shared, choices) = (plan.clone(), builder.choices);
+    job.identify_operators(move || identity::operators(&shared, &roots[current], &choices));
     Some((plan, result))
 }
 
@@ -137,6 +146,9 @@ struct Builder {
     scans: Scans,
     rejects: Rejects,
     switch: Switch,
+    /// Which of each two nodes says what the job's state means.
+    current: usize,
+    choices: Choices,
 }
 
 impl Builder {
@@ -144,7 +156,14 @@ impl Builder {
     fn input(&mut self, nodes: [&Node; 2], mut needs: Needs, upsert: Option<UpsertKey>) -> Input {
         let (calculation, nodes) = Calculation::ending_in(nodes, &self.switch);
         needs.eras |= calculation.has_former_functions();
-        Input { flow: self.flow(nodes, needs, upsert), calculation, rejects: self.rejects.clone() }
+        let (flow, node) = (self.flow(nodes, needs, upsert), nodes[self.current]);
+        // A node names its state after those of its inputs have been named.
+        let name = self
+            .scans
+            .last_name()
+            .filter(|it| self.choices.names.values().all(|other| other != it));
+        self.choices.names.extend(name.map(|it| (std::ptr::from_ref(node), it)));
+        Input { flow, calculation, rejects: self.rejects.clone() }
     }
 
     fn flow(&mut self, nodes: [&Node; 2], needs: Needs, upsert: Option<UpsertKey>) -> Flow {
@@ -167,6 +186,12 @@ impl Builder {
             Operator::TopN(top) => top.closes.is_some(),
             operator => matches!(operator, Operator::WindowAggregate(..)),
         };
+        let parts = upsert.as_ref().and_then(|it| it.parts.as_ref());
+        let splitter =
+            parts.map_or(KeySplitter::new(node.keys), |it| KeySplitter::like_records(it));
+        if splitter.writes_keys() {
+            self.choices.record_keys = Some((nodes[self.current], format!("{parts:?}")));
+        }
         let mut input = |at: usize| {
             let needs =
                 Needs { is_on_time: needs.is_on_time || closes, eras: converts && passes(at) };
@@ -175,8 +200,6 @@ impl Builder {
         let Node { keys, width, .. } = *node;
         let takes_retractions = node.inputs.iter().any(Node::is_updating);
         let mode = ChangeMode { takes_retractions, gives_upserts: upsert.is_some() };
-        let parts = upsert.and_then(|it| it.parts);
-        let splitter = parts.map_or(KeySplitter::new(keys), |it| KeySplitter::like_records(&it));
         let changes = match node.operator.clone() {
             Operator::Scan(table) => {
                 return self.scans.take(&table, needs.is_on_time.then_some(&self.rejects));

@@ -8,6 +8,8 @@ use super::input::{Input, by_key};
 use super::sink::{Encoder, Shown, Upsert};
 use crate::value::Value;
 
+pub(super) const NAME: &str = "rows in the order of the log";
+
 /// When a row's record was logged, its partition and its offset, and then the row's JSON.
 type LoggedRow = ((Time, i64, i64), String);
 
@@ -25,7 +27,7 @@ pub(super) fn show(changes: Input, mut encoder: Encoder, stream: &str) -> Stream
     changes.key_by(|(key, _)| key.clone()).ahead().process(|state| {
         state.divide_by_key();
         let shown = Shown(state.table(stream).on_demand());
-        Rekeyed { shown, rows: state.sorted_lists("rows in the order of the log") }
+        Rekeyed { shown, rows: state.sorted_lists(NAME) }
     })
 }
 

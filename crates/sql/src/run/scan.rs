@@ -121,7 +121,11 @@ impl Scans {
     /// A name for the state of the next operator that has any.
     pub fn next_name(&mut self) -> String {
         self.operators += 1;
-        format!("operator {}", self.operators)
+        self.last_name().expect("there is one now")
+    }
+
+    pub fn last_name(&self) -> Option<String> {
+        (self.operators > 0).then(|| format!("operator {}", self.operators))
     }
 }
 

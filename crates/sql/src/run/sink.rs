@@ -23,6 +23,9 @@ use crate::value::{Fault, Row, Value, text_bytes};
 /// This leaves room in an event for its key.
 const MAX_JSON_BYTES: usize = 2_000_000;
 
+/// The state that has the time at which each key's row was logged.
+pub(super) const ARRIVALS: &str = "times of arrival";
+
 /// A key, and its JSON unless it is deleted.
 pub(super) type Upsert = (SmolStr, Option<String>);
 
@@ -254,7 +257,7 @@ fn show_last_logged(rows: Input, mut encoder: Encoder, stream: &str) -> Stream<U
         state.divide_by_key();
         LastLogged {
             shown: Shown(state.table(stream).on_demand()),
-            times: state.table("times of arrival").on_demand(),
+            times: state.table(ARRIVALS).on_demand(),
         }
     })
 }

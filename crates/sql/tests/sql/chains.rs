@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tagline_sql::SQL;
-use tagline_stream::{Rehearsal, Scheduler};
+use tagline_stream::{JobSpec, Rehearsal, ReplacementSpec, Scheduler};
 
 use crate::harness::{pass_log_time, spec};
 
@@ -18,13 +18,17 @@ const DISTINCT: &str =
 const SUMS: &str = "INSERT INTO fives SELECT SUM(n)
     FROM TUMBLE(TABLE seconds, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_start, window_end";
 
-fn job(tasks: u32, options: &str, insert: &str) -> Rehearsal {
-    let sql = format!(
+fn statements(options: &str, insert: &str) -> String {
+    format!(
         "CREATE TABLE sales (shop INT, s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts);
         CREATE TABLE seconds (n BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) {options};
         CREATE TABLE fives (n BIGINT);
-        SET 'partitions' = '{PARTITIONS}'; SET 'tasks' = '{tasks}'; {insert}"
-    );
+        SET 'partitions' = '{PARTITIONS}'; {insert}"
+    )
+}
+
+fn job(tasks: u32, options: &str, insert: &str) -> Rehearsal {
+    let sql = statements(options, &format!("SET 'tasks' = '{tasks}'; {insert}"));
     Rehearsal::with(SQL, &spec(&sql)).unwrap()
 }
 
@@ -266,4 +270,29 @@ fn a_row_from_the_future_in_a_backlog_counts_as_of_when_its_input_was_logged() {
         (43..50).for_each(|second| pass_log_time(&mut writer, 1000 * second));
         assert_eq!(self::sums(&mut writer, &mut reader)[..8], [5 * SHOPS; 8], "seed {seed}");
     }
+}
+
+#[test]
+fn windows_are_whole_while_their_writer_is_replaced_and_close_when_its_successor_announces_nothing()
+{
+    let mut writer = job(8, "", COUNTS);
+    let mut reader = job(5, "WITH ('scan.watermark.idle-timeout' = '2s')", SUMS);
+    let replace = |writer: &mut Rehearsal, insert: &str| {
+        let job = spec(&statements("", insert));
+        writer
+            .replace_with(
+                SQL,
+                &ReplacementSpec { job: JobSpec { partitions: None, ..job }, reprocesses: false },
+            )
+            .unwrap();
+    };
+    sell(&mut writer, 0..8);
+    replace(&mut writer, &COUNTS.replace("GROUP BY", "WHERE shop >= 0 GROUP BY"));
+    sell(&mut writer, 8..16);
+    assert_eq!(sums(&mut writer, &mut reader), [5 * SHOPS; 2]);
+
+    replace(&mut writer, "INSERT INTO seconds SELECT 1, ts FROM sales");
+    assert_eq!(sums(&mut writer, &mut reader), [0; 0]);
+    (0..9).for_each(|second| pass_log_time(&mut reader, 4_000_000_000_000 + 1_000 * second));
+    assert_eq!(sums(&mut writer, &mut reader), [5 * SHOPS]);
 }

@@ -15,6 +15,7 @@ mod keys;
 mod lookups;
 mod mutations;
 mod refusals;
+mod replacing;
 mod stored_plans;
 mod tables;
 mod ties;

@@ -84,6 +84,12 @@ impl Clocks {
         }
     }
 
+    /// Holds entries for as long as `other` does.
+    pub fn hold_like(&mut self, other: &Self) {
+        (self.grace, self.lifetime, self.expire_by) =
+            (other.grace.clone(), other.lifetime, other.expire_by);
+    }
+
     /// An entry that was born before this may have been let go, and be held again because the floor was reset.
     #[inline]
     pub fn revived_before(&self) -> Time {

@@ -171,6 +171,7 @@ impl BlockStore {
     /// Has an arena that has never logged anything become `other`, which has replayed another task's
     /// changelog to its end. The next delta must be written before anything else is done with it.
     pub fn take_over(&mut self, other: &mut Self) {
+        other.clocks.hold_like(&self.clocks);
         other.resume();
         std::mem::swap(self, other);
         std::mem::swap(&mut self.unlogged, &mut other.unlogged);

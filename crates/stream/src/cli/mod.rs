@@ -5,10 +5,12 @@
 
 mod config;
 mod disk_check;
+mod handover;
 mod inputs;
 mod lookup;
 mod output_schemas;
 mod outputs;
+mod replace;
 mod replay;
 mod rescale;
 mod start;
@@ -29,6 +31,7 @@ pub use config::parse_with_config;
 pub use lookup::ask;
 #[doc(hidden)]
 pub use outputs::{Command as ClaimingCommand, OutputClaim};
+pub use replace::{ReplaceOptions, ReplaceRequest};
 pub use rescale::RescaleArgs;
 pub use start::StartArgs;
 pub use state::StateArgs;

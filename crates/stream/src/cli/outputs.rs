@@ -28,7 +28,8 @@ impl Command {
             Self::JobUpgrade => "give that output another name",
             Self::SinkCreate(_) => "give --rejects a stream of its own",
             Self::Sql => {
-                "insert into another table, or SET 'pipeline.name' if that stream is for rejects"
+                "insert into another table, or SET 'pipeline.name' if that stream is for rejects. To take that \
+                 job's place, give this one its name, and pass --replace"
             }
         }
     }
@@ -92,7 +93,8 @@ impl OutputClaim<'_> {
             (Err(Rejection::WouldReprocess { job, streams }), Command::Sql) => bail!(
                 "the job cannot start: the results of the removed job {job} are in {}, and a new job reads its \
                  inputs from their oldest records, so it would write them a second time. Insert into another \
-                 table, or save what you need of those streams and delete them",
+                 table, or save what you need of those streams and delete them. To add to them, duplicates and \
+                 all, pass --reprocess",
                 streams.join(", ")
             ),
             (outcome, _) => Ok(outcome?),

@@ -1,17 +1,12 @@
 //! Giving a job another number of tasks: plan its next generation, and watch the controller hand over to that.
 
-use std::time::Duration;
-
 use anyhow::{Context, bail, ensure};
-use indicatif::ProgressBar;
 use tagline_dataflow::plan::Rescaling;
-use tagline_metadata::{Admin, Catalog, Edit, HandoverStep, Job, JobId, Rejection};
-use tokio::time::{Instant, sleep};
+use tagline_metadata::{Admin, Catalog, Edit, Job, Rejection};
 
+use super::handover::Handover;
 use super::start::parameter;
 use crate::{Definition, RescaleSpec};
-
-const POLL: Duration = Duration::from_millis(250);
 
 /// The arguments of `tagline job rescale`.
 #[derive(Clone, Debug, clap::Args)]
@@ -31,7 +26,7 @@ pub struct RescaleArgs {
     /// Only say what would become of each stage
     #[arg(long)]
     check: bool,
-    /// Call off a rescale whose new tasks are still reading the job's state
+    /// Call off a rescale or a replacement whose new tasks are still reading the job's state
     #[arg(long, group = "change", conflicts_with_all = ["tasks", "input_partitions", "param", "check"])]
     cancel: bool,
     /// How long to wait for the new tasks to take over. The rescale goes on after that
@@ -85,7 +80,10 @@ impl RescaleArgs {
         if !job.running {
             return Ok(format!("{name} will have {counted} once it has been resumed{stages}"));
         }
-        self.follow(admin, (job.id, version), tasks).await?;
+        let handover = Handover { name, id: job.id, tasks, version, noun: "rescale" };
+        if let Err((task, error)) = handover.follow(admin, *self.wait).await? {
+            bail!("task {task} fails, so the rescale waits: {error}");
+        }
         Ok(format!("{name} runs as {counted}{stages}"))
     }
 
@@ -110,42 +108,6 @@ impl RescaleArgs {
             definition.rescale(job, &RescaleSpec { tasks, input_partitions, partitioner }, catalog);
         Ok(rescaling.map_err(|it| Rejection::Unscalable(it.to_string()))?)
     }
-
-    /// Waits until the generation that the catalog has had since this version is the job's only one.
-    async fn follow(
-        &self,
-        admin: &Admin,
-        (id, version): (JobId, u64),
-        tasks: u32,
-    ) -> anyhow::Result<()> {
-        let (name, began, bar) = (&self.name, Instant::now(), ProgressBar::new(tasks.into()));
-        loop {
-            let status = admin.brief_status().await;
-            let own = || status.tasks.iter().filter(|task| task.job == *name);
-            if let Some(task) = own().find(|task| task.report.error.is_some()) {
-                let error = task.report.error.as_deref().unwrap_or_default();
-                bail!("task {} fails, so the rescale waits: {error}", task.name);
-            }
-            // The rescale outlasts an election of the controller, and so does this.
-            if let Some(catalog) = admin.catalog().await.ok().filter(|it| it.version >= version) {
-                let job = catalog.jobs.get(&id).ok_or_else(|| Rejection::Outdated(name.clone()))?;
-                if job.lineage.rescale.is_none() {
-                    bar.finish_and_clear();
-                    return Ok(());
-                }
-                ensure!(job.running, "{name} was stopped; its rescale goes on when it is resumed");
-            }
-            let steps = own().filter_map(|task| task.report.handover.as_ref());
-            let done = steps.filter(|it| it.step >= HandoverStep::Draining).count();
-            ensure!(
-                began.elapsed() < *self.wait,
-                "only {done} of {tasks} new tasks have taken over so far. The rescale goes on; see \
-                 `tagline job show {name}`"
-            );
-            bar.set_position(done as u64);
-            sleep(POLL).await;
-        }
-    }
 }
 
 async fn cancel(admin: &Admin, job: &Job) -> anyhow::Result<String> {
@@ -154,7 +116,8 @@ async fn cancel(admin: &Admin, job: &Job) -> anyhow::Result<String> {
         return Ok(format!("{name} is not being rescaled"));
     };
     admin.edit(Edit::CancelRescale(name.clone())).await?;
-    Ok(format!("the rescale is off, and {name} keeps its {} tasks", rescale.from.plan.tasks.len()))
+    let noun = if rescale.replaced.is_some() { "replacement" } else { "rescale" };
+    Ok(format!("the {noun} is off, and {name} keeps its {} tasks", rescale.from.plan.tasks.len()))
 }
 
 /// Fails if the disks may lack the room to move the job's archives. Only its running tasks know how large those are.

@@ -84,10 +84,11 @@ impl StartArgs {
         Self { standbys, ..self }
     }
 
-    /// The same for `tagline sql`, with the streams that it may take over. Refusals then advise its settings.
+    /// The same for `tagline sql`, with the streams that it may take over, and its `--reprocess`. Refusals then advise
+    /// its settings.
     #[doc(hidden)]
-    pub fn for_sql(self, take_over: Vec<String>) -> Self {
-        Self { take_over, command: Command::Sql, ..self }
+    pub fn for_sql(self, take_over: Vec<String>, reprocess: bool) -> Self {
+        Self { take_over, reprocess, command: Command::Sql, ..self }
     }
 
     /// Starts the job, which must be one of `definitions`, and gives a line that says so.

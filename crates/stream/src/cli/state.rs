@@ -44,6 +44,10 @@ impl StateArgs {
             return Err(admin.job_not_found(&name).await.into());
         };
         anyhow::ensure!(job.plan.connector.is_none(), "{name} is a sink, and has no state");
+        // Until all new tasks have taken over, only the job that they replace can be read whole.
+        let replaced =
+            job.predecessor().filter(|_| job.replacement().is_some() && !job.is_on_duty(0));
+        let job = &replaced.map_or_else(|| job.clone(), Into::into);
         let code = &job.plan.release.code;
         let definitions = &Definition::without_namesakes(definitions, code);
         let find = |version| Definition::find(definitions, &code.kind, version);

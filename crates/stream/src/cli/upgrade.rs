@@ -7,13 +7,14 @@ use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use tagline_dataflow::graph::Graph;
 use tagline_metadata::status::JobStatus;
-use tagline_metadata::{Admin, AdminError, CodeVersion, Evolution, Job, Rejection, Release};
+use tagline_metadata::{Admin, AdminError, CodeVersion, Edit, Evolution, Job, Rejection, Release};
 use tokio::time::{Instant, sleep};
 
 use super::disk_check::check_disks;
 use super::outputs::{Command, OutputClaim};
+use super::replace::{ReplaceOptions, ReplaceRequest};
 use super::start::parameter;
-use crate::{Definition, Rollout};
+use crate::{Definition, JobSpec, PlanError, ReplacementSpec, Rollout};
 
 const WAIT: &str = "10m";
 const POLL: Duration = Duration::from_millis(100);
@@ -33,6 +34,15 @@ pub struct UpgradeArgs {
     /// A parameter to set. May be repeated. The others stay, if the new version has them
     #[arg(long = "param", value_name = "NAME=VALUE", value_parser = parameter)]
     params: Vec<(String, String)>,
+    #[command(flatten)]
+    replacing: ReplaceOptions,
+    /// Tasks in all for the job that replaces it [default: each stage keeps those that it has]
+    #[arg(long, value_name = "N", requires = "replace")]
+    tasks: Option<u32>,
+    /// Have the job that replaces it start without state, and read all input that is still kept. It then writes
+    /// those results a second time
+    #[arg(long, requires = "replace")]
+    reprocess: bool,
     /// Only say whether it would fit
     #[arg(long)]
     check: bool,
@@ -62,6 +72,9 @@ impl UpgradeArgs {
             job: RolloutArgs { name: job.into(), wait: WAIT.parse().expect("it is a time") },
             to: None,
             params: vec![(name.into(), value.into())],
+            replacing: ReplaceOptions::default(),
+            tasks: None,
+            reprocess: false,
             check: false,
             skip_disk_check: false,
             take_over: Vec::new(),
@@ -74,6 +87,9 @@ impl UpgradeArgs {
         admin: &Admin,
         definitions: &[Definition],
     ) -> anyhow::Result<String> {
+        if self.replacing.replace {
+            return self.replace(admin, definitions).await;
+        }
         let name = &self.job.name;
         for _ in 0..MAX_ATTEMPTS {
             let job = self.job.find_after_handover(admin).await?;
@@ -81,8 +97,8 @@ impl UpgradeArgs {
             let definition = self.definition(&job, definitions, format)?;
             let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
             super::inputs::pin_bare_types(definition, &mut params, &admin.catalog().await?)?;
-            let (rollout, code) =
-                (Rollout::upgrade(&job, &definition, &params, definitions)?, definition.code());
+            let rollout = Rollout::upgrade(&job, &definition, &params, definitions);
+            let (rollout, code) = (rollout.map_err(advise_replacing)?, definition.code());
             let graph = definition.build(&params)?;
             let outputs = graph.outputs.iter().map(|it| it.stream.as_str()).collect();
             let (taken_over, command) = (&self.take_over, Command::JobUpgrade);
@@ -100,7 +116,7 @@ impl UpgradeArgs {
                 rollout = Rollout::upgrade(&job, &definition, &params, definitions)?;
             }
             params.retain(|name, _| self.params.iter().any(|it| it.0 == *name));
-            match submit(admin, &rollout).await {
+            match submit(admin, &rollout.edit).await {
                 Err(AdminError::Rejected(Rejection::Outdated(_) | Rejection::Rescaling(_))) => {
                     sleep(POLL).await
                 }
@@ -111,6 +127,46 @@ impl UpgradeArgs {
             }
         }
         Err(Rejection::Outdated(name.clone()).into())
+    }
+
+    async fn replace(self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
+        let (RolloutArgs { name, wait }, job) = (&self.job, find(admin, &self.job.name).await?);
+        ensure!(job.plan.connector.is_none(), "{name} is a sink, which cannot be replaced");
+        let mut catalog = admin.catalog().await?;
+        let definition = self.definition(&job, definitions, catalog.format())?;
+        let Release { code, params: before, .. } = &job.plan.release;
+        let params = definition.inherit(before, self.params.clone());
+        let has_size = self.tasks.is_none_or(|it| it as usize == job.plan.tasks.len());
+        if (&definition.code(), &params) == (code, before) && has_size {
+            if job.replacement().is_some() && !self.check {
+                return ReplaceRequest::rejoin(admin, &job, &catalog, **wait).await;
+            } else if !self.reprocess {
+                return Ok(format!("{name} runs {code} with these parameters already"));
+            }
+        }
+        let graph = definition.build(&params)?;
+        if !self.skip_disk_check && may_hold_longer(&graph, &job, definitions) {
+            check_disks(admin, &job, &graph).await?;
+        }
+        let spec = JobSpec {
+            tasks: self.tasks,
+            standbys: job.plan.standbys,
+            params,
+            ..JobSpec::default()
+        };
+        let mut request = ReplaceRequest {
+            name: name.clone(),
+            definition,
+            spec: ReplacementSpec { job: spec, reprocesses: self.reprocess },
+            allows_drop: self.replacing.allow_drop,
+            taken_over: self.take_over,
+            command: Command::JobUpgrade,
+            wait: **wait,
+        };
+        match self.check {
+            true => request.check(admin, definitions, &mut catalog).await,
+            false => request.replace(admin, definitions).await,
+        }
     }
 
     /// The version of the job's code that was asked for.
@@ -142,6 +198,15 @@ impl UpgradeArgs {
     }
 }
 
+fn advise_replacing(error: PlanError) -> PlanError {
+    match error {
+        PlanError::Unfit(why) => PlanError::Unfit(format!(
+            "{why}\nWith --replace, new tasks take the job's place and keep the state that fits. Add --check to see which"
+        )),
+        other => other,
+    }
+}
+
 async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
     let catalog = admin.confirmed_catalog().await?;
     match catalog.job(name) {
@@ -150,10 +215,10 @@ async fn find(admin: &Admin, name: &str) -> anyhow::Result<Job> {
     }
 }
 
-async fn submit(admin: &Admin, rollout: &Rollout) -> Result<u64, AdminError> {
+pub(super) async fn submit(admin: &Admin, edit: &Edit) -> Result<u64, AdminError> {
     let deadline = Instant::now() + WORKER_PATIENCE;
     loop {
-        match admin.edit(rollout.edit.clone()).await {
+        match admin.edit(edit.clone()).await {
             Err(AdminError::Rejected(Rejection::NoWorker(_))) if Instant::now() < deadline => {
                 sleep(POLL).await;
             }

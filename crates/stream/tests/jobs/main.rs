@@ -27,6 +27,7 @@ mod outages;
 mod oversized_panes;
 mod planning;
 mod records;
+mod replacing;
 mod replay;
 mod rescaling;
 mod rewiring;

@@ -81,7 +81,7 @@ pub fn advice_on_former_results(name: &str, params: &Params, format: u32) -> Opt
             "They are in its keys. Once the upgrade is finished, `tagline upgrade convert {name}` corrects them from then on"
         ),
         FormerResults::WithoutSchemas => {
-            "If its input has Connect's schemas, start its query as a new job once the upgrade is finished".into()
+            "If its input has Connect's schemas, run its statement with `tagline sql --replace` once the upgrade is finished".into()
         }
     };
     Some(format!(

@@ -17,6 +17,7 @@ mod races;
 mod raw_log;
 mod recoveries;
 mod replaced_peers;
+mod replacements;
 mod replays;
 mod restores;
 mod retention;

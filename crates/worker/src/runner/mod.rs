@@ -55,7 +55,8 @@ pub(super) fn recipe(definitions: &[Definition], job: &Arc<Job>) -> TaskFactory 
     let code = &job.plan.release.code;
     let definition = Definition::find(definitions, &code.kind, Some(code.version));
     let definition = definition.ok_or(format!("this worker cannot run {code}"))?;
-    Ok((definition, Rc::new(PlannedJob::new(job.clone()).map_err(|error| error.to_string())?)))
+    let planned = PlannedJob::new(job.clone()).map_err(|error| error.to_string())?;
+    Ok((definition, Rc::new(planned.with_old_code(definitions))))
 }
 
 enum State {

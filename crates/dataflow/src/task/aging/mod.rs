@@ -9,7 +9,7 @@ mod first_grace;
 mod senders;
 mod ticks;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
@@ -148,23 +148,30 @@ impl Aging {
 
 impl Task {
     /// Saves ages from which it can resume in place of these tasks. Nothing then seems older than it did to any.
-    pub(super) fn inherit_age(&mut self, parents: &[&Task]) {
+    /// For each of them, `successions` has the pairs of an old and a new stage between which state goes.
+    pub(super) fn inherit_age(
+        &mut self,
+        parents: &[&Task],
+        successions: &[BTreeSet<(usize, usize)>],
+    ) {
         let (mut ages, mut all_ticks) = (BTreeMap::<usize, (Time, Time)>::new(), Vec::new());
-        for parent in parents {
-            self.aging.senders.inherit(&parent.aging.senders);
+        for (parent, successions) in parents.iter().zip(successions) {
             let (mut ticks, mut stages) = Default::default();
             parent
                 .aging
                 .saved
                 .for_each(|(), it| (ticks, stages) = (it.ticks.clone(), it.stages.clone()));
-            for (at, stage) in parent.wiring.locate(parent.id.index).0.enumerate() {
+            for &(old_stage, stage) in successions {
+                self.aging.senders.inherit(&parent.aging.senders, (old_stage, stage));
+                let at = old_stage - parent.lanes[0].stage;
                 let (logged, settled) = Vec::as_slice(&stages).get(at).copied().unwrap_or_default();
                 let age = ages.entry(stage).or_insert((logged, settled));
                 *age = (age.0.max(logged), age.1.min(settled));
             }
             all_ticks.push((ticks, &parent.inputs));
         }
-        let stages = self.wiring.locate(self.id.index).0.map(|stage| ages[&stage]).collect();
+        let stages = self.wiring.locate(self.id.index).0;
+        let stages = stages.map(|stage| ages.get(&stage).copied().unwrap_or_default()).collect();
         self.aging
             .saved
             .insert(&(), Saved { ticks: Ticks::inherit(&self.inputs, &all_ticks), stages });

@@ -119,8 +119,11 @@ impl Senders {
         self.saved.store()
     }
 
-    pub fn inherit(&mut self, parent: &Self) {
-        self.first_grace.inherit(&mut self.saved, &parent.saved);
+    /// Goes on in a stage from one of a parent's.
+    pub fn inherit(&mut self, parent: &Self, (old_stage, stage): (usize, usize)) {
+        if let Some(first) = parent.first_grace.start(&parent.saved, old_stage) {
+            self.first_grace.inherit(&mut self.saved, stage, first);
+        }
     }
 
     pub fn resume(&mut self) {

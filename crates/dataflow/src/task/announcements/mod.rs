@@ -36,7 +36,7 @@ struct Announcement {
     lineage: u32,
     /// The id of its present generation.
     generation: u32,
-    /// The task's number in its stage, and how many tasks that has.
+    /// The task's number in its stage, and how many tasks that has. With no tasks, it says that this generation announces nothing.
     sender: u32,
     senders: u32,
     /// The task has written all its rows with earlier timestamps, but for late ones.

@@ -70,8 +70,15 @@ impl WriterProgress {
 
     /// Takes an announcement and its witnesses, and gives the reader's watermark that follows from them.
     fn hear(&mut self, said: &Announcement, witnesses: Vec<Witness>) -> Result<Time, DecodeError> {
-        if said.writer() != self.writer {
+        // An old task's last announcement may come from another shard than its successor's first.
+        if said.lineage == self.writer.0 && self.ended_by().is_some_and(|it| it > said.generation) {
+            return Ok(Time::MIN);
+        } else if said.writer() != self.writer || said.senders == 0 || self.ended_by().is_some() {
             *self = Self { read_to: std::mem::take(&mut self.read_to), ..Self::new(said.writer()) };
+        }
+        if said.senders == 0 {
+            self.generations.push((said.generation, Vec::new()));
+            return Ok(Time::MIN);
         }
         // A restore gives the id of a generation out again, perhaps for another number of tasks.
         let is_same =
@@ -100,6 +107,11 @@ impl WriterProgress {
         Ok(passed.map_or(Time::MIN, |it| it.watermark))
     }
 
+    /// The generation that has said that it announces nothing, if the latest has.
+    fn ended_by(&self) -> Option<u32> {
+        self.generations.last().filter(|it| it.1.is_empty()).map(|it| it.0)
+    }
+
     fn add(&mut self, witness: Witness) {
         match self.waiting.binary_search_by_key(&witness.timestamp, |it| it.timestamp) {
             Ok(at) => {
@@ -119,6 +131,9 @@ impl WriterProgress {
 
     /// The writer's watermark, in the reader's time. Only a row can show how far apart the two are.
     fn idle_limit(&self) -> Time {
+        if self.ended_by().is_some() {
+            return Time::MAX;
+        }
         self.passed.or(self.waiting.first().copied()).map_or(Time::MIN, |it| {
             self.watermark.saturating_sub(it.timestamp.saturating_sub(it.watermark))
         })

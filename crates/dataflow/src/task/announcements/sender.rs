@@ -12,8 +12,8 @@ use super::relay::DelayedAge;
 use super::{Announcement, tag_of};
 use crate::graph::{Graph, Output};
 use crate::plan::PlannedJob;
-use crate::task::Part;
 use crate::task::operator_chain::OperatorChain;
+use crate::task::{Part, Task};
 use crate::watermark::Watermark;
 
 /// The least time between two announcements that have only a new watermark.
@@ -40,6 +40,13 @@ impl Graph {
     /// Whether it has no shuffle and no event time, so that its outputs are in whatever order its inputs are.
     pub(super) fn only_relays(&self) -> bool {
         self.shuffles.is_empty() && !self.inlets.iter().any(|it| it.clock.is_awaited())
+    }
+
+    /// Whether the readers of this stream may have had announcements from it, and may get none from its successor.
+    pub(crate) fn announces_more_than(&self, successor: &Self, stream: &str) -> bool {
+        let [own, next] =
+            [self, successor].map(|it| it.announced_sinks(stream).map(|_| !it.only_relays()));
+        own > next
     }
 
     fn clocks_before(&self, sink: &Output) -> impl Iterator<Item = &Watermark> {
@@ -222,6 +229,37 @@ impl AnnouncementSender {
         (self.announced, self.next_at) = (Some(watermark), now + period);
         let said = Announcement { watermark, witnesses, witness_age, ..self.template };
         outputs.push(Part { tag: self.tag, count: 1, data: format::encode(&said).into() });
+    }
+}
+
+impl Task {
+    /// Tells the readers of its outputs that they will get no more announcements, if the job that it replaces made some.
+    pub(in crate::task) fn end_announcements(&mut self) {
+        let (job, stages) = (&self.wiring.job, self.wiring.locate(self.id.index).0);
+        let streams = self.wiring.carryover().into_iter().flat_map(|it| &it.unannounced);
+        let is_own = |stream: &&String| {
+            stages.clone().any(|it| self.graph().written_by(it).any(|it| it == *stream))
+        };
+        let last = Announcement {
+            lineage: job.ticks().space(),
+            generation: job.id.0,
+            sender: 0,
+            senders: 0,
+            watermark: Time::MIN,
+            witnesses: Vec::new(),
+            witness_age: None,
+            bound: Time::MIN,
+            settled_ms: None,
+        };
+        let part = |it: &String| Part {
+            tag: tag_of(job, it),
+            count: 1,
+            data: format::encode(&last).into(),
+        };
+        let parts = Vec::from_iter(streams.filter(is_own).map(part));
+        if !parts.is_empty() {
+            self.markers.commit(&mut self.changelog, parts, self.markers.progress());
+        }
     }
 }
 

@@ -11,14 +11,19 @@
 //! to. Once all have, the task [takes over](takeover) from exactly there. It sends only to new tasks, but also
 //! reads [what is left](old_inputs) in its parents' tags, until all old senders have closed. Large state that
 //! expires stays in [the old changelogs](ancestors).
+//!
+//! If the job is replaced by a changed one, the new tasks could make nothing of the old shuffles. So the old tasks
+//! [wind down](winding_down) stage by stage, and leave nothing in those.
 
 mod ancestors;
 mod old_inputs;
 mod parents;
 mod source_watermarks;
 mod takeover;
+mod winding_down;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -30,6 +35,7 @@ use tagline_state::{Memory, SharedStore, Store, Table};
 use super::{Part, Task, TaskError};
 use crate::api::Definition;
 use crate::graph::division::Division;
+use crate::plan::carryover::Carryover;
 use ancestors::Ancestor;
 use old_inputs::OldSenders;
 use parents::Parent;
@@ -37,6 +43,10 @@ pub(super) use source_watermarks::raise_partition;
 
 /// The slice with which a task ends each tag that it shuffles to. Any event is longer.
 const CLOSING: &[u8] = &[0];
+
+fn closing(tag: Tag) -> Part {
+    Part { tag, count: 1, data: Bytes::from_static(CLOSING) }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Phase {
@@ -113,6 +123,10 @@ pub(super) struct Handover {
     pub is_outgoing: bool,
     /// Set once it has been told to close, to whether it first takes all that its senders have sent.
     closes: Option<bool>,
+    /// What the job that replaces its own takes over, once it has been told to close for that.
+    carryover: Option<Rc<Carryover>>,
+    /// How many stages have [ended](winding_down), if it runs them all.
+    pub ended_stages: usize,
     /// The old changelogs that the catalog keeps, unless a rescale is under way. Each has its homes, if it was moved.
     kept_changelogs: Option<BTreeMap<Tag, Vec<ShardId>>>,
     /// Its [donors](Task::watermark_donors) come last.
@@ -141,6 +155,8 @@ impl Handover {
             phase: Phase::Settled,
             is_outgoing: false,
             closes: None,
+            carryover: None,
+            ended_stages: 0,
             kept_changelogs: None,
             parents: Vec::new(),
             follows_all: false,
@@ -201,6 +217,10 @@ impl Task {
             job.lineage.rescale.as_ref().and_then(|it| it.least_watermarks.clone());
         self.handover.is_outgoing = job.is_outgoing();
         self.handover.closes = group.filter(|_| job.is_outgoing()).map(|group| group.drains);
+        if self.handover.closes.is_some() && self.handover.carryover.is_none() {
+            let carryover = Carryover::of(job).expect("a program like this one has encoded it");
+            self.handover.carryover = carryover.map(Rc::new);
+        }
         let Lineage { changelogs, homes, rescale, .. } = &job.lineage;
         let kept = changelogs.iter().map(|&it| (it, homes.get(&it).cloned().unwrap_or_default()));
         self.handover.kept_changelogs = rescale.is_none().then(|| kept.collect());
@@ -220,6 +240,7 @@ impl Task {
                 self.inputs.inherited = self.handover.store.read(|saved| saved.positions.clone());
                 let old_tags = self.handover.store.read(|saved| saved.old_tags.clone());
                 self.add_old_inputs(|tag| old_tags.contains(&tag));
+                self.resume_winding_down();
                 self.prepare_handover_report();
             }
         }
@@ -244,6 +265,11 @@ impl Task {
         if self.handover_due().is_none() {
             return Ok(!self.handover.is_paused());
         }
+        let is_replaced =
+            self.handover.carryover.is_some() && self.handover.phase == Phase::Settled;
+        if is_replaced && !self.handover.is_loading && !self.wind_down(now)? {
+            return Ok(false);
+        }
         match self.handover.phase {
             _ if self.handover.is_loading => self.handover.is_loading = false,
             Phase::Inheriting => self.take_over(now)?,
@@ -256,7 +282,7 @@ impl Task {
 
     /// Whether it takes no input for now, since further events could keep it from ever closing.
     pub(super) fn is_finishing_to_close(&self) -> bool {
-        self.handover.closes.is_some() && self.has_work_under_way()
+        self.handover.closes.is_some() && (self.has_work_under_way() || self.is_winding_down())
     }
 
     fn can_close(&self) -> bool {
@@ -269,7 +295,10 @@ impl Task {
             || self.is_moving_state()
             || self.has_work_under_way()
             || transient.any(|it| has_entries(&*it.store.borrow()))
-            || drains && is_last && !self.have_senders_closed(&self.wiring);
+            || match self.handover.carryover {
+                Some(_) => !self.is_winding_down() || self.is_blocked(),
+                None => drains && is_last && !self.have_senders_closed(&self.wiring),
+            };
         !must_wait
     }
 
@@ -282,7 +311,6 @@ impl Task {
         }
         self.handover.enter(Phase::Closed);
         self.changelog.arenas().for_each(|mut arena| arena.log_clocks());
-        let closing = |tag| Part { tag, count: 1, data: Bytes::from_static(CLOSING) };
         let closings = Vec::from_iter(self.event_destinations().map(closing));
         self.markers.commit(&mut self.changelog, closings, self.markers.progress());
         tracing::debug!(task = ?self.id, "closed for a rescale");

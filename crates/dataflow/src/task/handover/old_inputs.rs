@@ -38,6 +38,10 @@ impl Task {
         for (&own, &role) in &self.inputs.roles {
             let stage = self.lanes[role.1.lane()].stage;
             let tags = match role.1 {
+                // A job that is replaced empties its own shuffles.
+                Input::Events { .. } | Input::Watermarks { .. } if ancestry.carryover.is_some() => {
+                    continue;
+                }
                 Input::Events { shuffle, .. } => {
                     parents(stage).map(|it| old.events(shuffle, stage, it)).collect()
                 }
@@ -180,7 +184,8 @@ impl Task {
         let (shuffle, _) = link.take_header(items, &mut Vec::new())?;
         let hash = (graph.shuffles.get(shuffle).ok_or(DecodeError)?.hash_next)(&self.step, items)?;
         let (_, number) = self.wiring.locate(self.id.index);
-        Ok(!self.is_regrouped(stage) || self.wiring.layout.stages[stage].task_for(hash) == number)
+        Ok(!self.is_regrouped(stage, stage)
+            || self.wiring.layout.stages[stage].task_for(hash) == number)
     }
 
     /// Takes an old sender's watermark or settled age for a shuffle, whichever the tag has.
@@ -283,6 +288,7 @@ impl Task {
 
     /// Stops reading the old generation's tags, so that they can be deleted.
     pub(super) fn settle(&mut self, now: Duration) {
+        self.end_announcements();
         let mut saved = self.handover.store.table.entry(&());
         for tag in std::mem::take(&mut saved.old_tags) {
             saved.closings.remove(&tag);

@@ -16,7 +16,8 @@ use tagline_state::{BlockStore, KeyFilter, SharedStore, StoreCopy, dropped_store
 
 use crate::graph::NamedStore;
 use crate::graph::division::{Division, KeyHasher};
-use crate::plan::PlannedJob;
+use crate::plan::carryover::StoreId;
+use crate::plan::{Ancestry, PlannedJob};
 use crate::task::operator_chain::OperatorChain;
 use crate::task::{Task, TaskError};
 
@@ -68,7 +69,9 @@ impl Task {
 
     /// Whether the replay of this parent may start with its [recent markers](Task::recent_start).
     pub fn needs_only_recent_markers_of(&self, parent: usize) -> bool {
-        !self.handover.follows_all && !self.handover.parents[parent].arenas.is_empty()
+        let Parent { copies, arenas, .. } = &self.handover.parents[parent];
+        let gives_no_state = copies.is_empty() && self.wiring.carryover().is_some();
+        !self.handover.follows_all && (gives_no_state || !arenas.is_empty())
     }
 
     /// Whether it has committed enough of what it has copied to be given more of its parents' markers.
@@ -106,51 +109,98 @@ impl Task {
         states.flat_map(NamedStore::inherited_parts).for_each(|store| store.borrow_mut().clear());
         self.lanes.iter_mut().flat_map(|lane| &mut lane.sorters).for_each(|it| it.clear());
         let (stages, number) = wiring.locate(self.id.index);
-        let parents = stages.flat_map(|stage| {
-            let first = ancestry.old.layout.stages[stage].first_task;
-            ancestry.parents[stage][number as usize].iter().map(move |parent| first + parent)
-        });
+        let parents = match &ancestry.carryover {
+            Some(carryover) => carryover.parents[self.id.index as usize].clone(),
+            None => Vec::from_iter(stages.flat_map(|stage| {
+                let first = ancestry.old.layout.stages[stage].first_task;
+                ancestry.parents[stage][number as usize].iter().map(move |parent| first + parent)
+            })),
+        };
+        let code = match (&ancestry.carryover, ancestry.old_code.get()) {
+            (None, _) => self.handover.definition,
+            (Some(_), Some(&code)) => code,
+            (Some(_), None) => {
+                return Err(TaskError::LacksOldCode(
+                    ancestry.old.job.plan.release.code.to_string(),
+                ));
+            }
+        };
         let parents = BTreeSet::from_iter(parents).into_iter().chain(self.watermark_donors());
-        let parents = parents.map(|it| self.follow(&ancestry.old, it));
+        let parents = parents.map(|it| self.follow(Task::new(&code, ancestry.old.clone(), it)?));
         self.handover.parents = parents.collect::<Result<_, _>>()?;
+        // A task of a stage that a replacement adds waits for nobody.
+        self.handover.is_ready = self.handover.parents.is_empty();
         Ok(())
     }
 
-    /// Whether a stage's keys are dealt out afresh in this rescale. Otherwise its lanes are inherited whole.
-    pub(super) fn is_regrouped(&self, stage: usize) -> bool {
-        let tasks = |wiring: &PlannedJob| wiring.layout.stages[stage].tasks;
-        stage > 0 && self.wiring.ancestry.iter().any(|it| tasks(&it.old) != tasks(&self.wiring))
+    pub(super) fn ancestry(&self) -> &Ancestry {
+        self.wiring.ancestry.as_ref().expect("it has parents")
     }
 
-    /// The index of its lane that comes from this lane of one of its parents, if any does.
-    pub(super) fn heir_of(&self, lane: &OperatorChain) -> Option<usize> {
-        let is_heir = |own: &OperatorChain| {
-            own.stage == lane.stage && (own.stage > 0 || own.writable == lane.writable)
+    /// Whether the keys of an old stage are dealt out afresh in a new one. Otherwise its lanes are inherited whole.
+    pub(super) fn is_regrouped(&self, old_stage: usize, new_stage: usize) -> bool {
+        let old = &self.ancestry().old.layout.stages[old_stage];
+        new_stage > 0 && !self.wiring.layout.stages[new_stage].is_dealt_like(old)
+    }
+
+    /// The index of its lane of a stage, if that gets state from this lane of a parent.
+    pub(super) fn heir_of_lane(
+        &self,
+        parent: &Task,
+        lane: &OperatorChain,
+        stage: usize,
+    ) -> Option<usize> {
+        let heir = self
+            .lanes
+            .iter()
+            .position(|own| own.stage == stage && (stage > 0 || own.writable == lane.writable))?;
+        let [own, theirs] = [self, parent].map(|it| it.wiring.locate(it.id.index).1);
+        let parents = self.ancestry().key_parents(lane.stage, stage).get(own as usize)?;
+        parents.contains(&theirs).then_some(heir)
+    }
+
+    /// Its lane and its store that get entries from the store with this index in a parent's lane, if any do.
+    pub(super) fn heir_of(
+        &self,
+        parent: &Task,
+        lane: &OperatorChain,
+        index: usize,
+    ) -> Option<(&OperatorChain, &NamedStore)> {
+        let heir = self.ancestry().heir_of(StoreId { stage: lane.stage, index })?;
+        let own = &self.lanes[self.heir_of_lane(parent, lane, heir.stage)?];
+        Some((own, &own.graph.stores[heir.index]))
+    }
+
+    /// Whether some new task takes over this part of a parent's store whole.
+    fn is_bequeathed(&self, lane: &OperatorChain, index: usize, part: usize) -> bool {
+        let stays = |state: &NamedStore| {
+            state.inherited_parts().nth(part).is_some_and(|it| stays_behind(state, it))
         };
-        self.lanes.iter().position(is_heir)
+        let heir = self.ancestry().heir_of(StoreId { stage: lane.stage, index });
+        let heir = heir.filter(|it| it.stage == 0 && self.lanes[0].stage == 0);
+        stays(&lane.graph.stores[index])
+            && lane.writable[0] < self.wiring.layout.stages[0].partitions()
+            && heir.is_some_and(|it| stays(&self.lanes[0].graph.stores[it.index]))
     }
 
-    fn follow(&self, old: &Rc<PlannedJob>, index: u32) -> Result<Parent, TaskError> {
-        let mut task = Task::new(&self.handover.definition, old.clone(), index)?;
+    fn follow(&self, mut task: Task) -> Result<Parent, TaskError> {
         task.attach(&self.handover.memory);
         let (mut copies, mut arenas, mut bequeathed) = (Vec::new(), Vec::new(), Vec::new());
         let mut stand_ins = std::collections::BTreeMap::<*const (), SharedStore>::new();
         for lane in &task.lanes {
-            let (heir, is_whole) = (self.heir_of(lane), !self.is_regrouped(lane.stage));
             for (at, state) in lane.graph.stores.iter().enumerate() {
+                let heir = self.heir_of(&task, lane, at).map(|(_, heir)| heir);
                 for (part, store) in state.inherited_parts().enumerate() {
-                    let stays = stays_behind(state, store);
+                    let stays = self.is_bequeathed(lane, at, part);
                     bequeathed.extend(task.changelog.number_of(store).filter(|_| stays));
-                    let own = heir.and_then(|lane| {
-                        self.lanes[lane].graph.stores[at].inherited_parts().nth(part)
-                    });
+                    let own = heir.and_then(|it| Some((it.stage, it.inherited_parts().nth(part)?)));
                     let stand_in = match (own, &state.division) {
                         (None, _) => dropped_store(),
-                        (Some(own), _) if stays => {
+                        (Some((_, own)), _) if stays => {
                             arenas.push((own.clone(), store.clone()));
                             continue;
                         }
-                        (Some(own), _) if is_whole => {
+                        (Some(own), _) if !self.is_regrouped(lane.stage, own.0) => {
                             self.copy(&task, state, own, None, &mut copies)
                         }
                         (Some(own), Division::ByKey(hasher)) => {
@@ -172,23 +222,24 @@ impl Task {
         Ok(Parent { task, copies, arenas, bequeathed })
     }
 
-    /// Adds a copy of a part of a parent's `state` into `target`, and gives it.
+    /// Adds a copy of a part of a parent's `state` into `target`, which is in this stage, and gives it.
     fn copy(
         &self,
         parent: &Task,
         state: &NamedStore,
-        target: &SharedStore,
+        (stage, target): (usize, &SharedStore),
         hasher: Option<&KeyHasher>,
         copies: &mut Vec<Copied>,
     ) -> SharedStore {
-        let keys = |task: &Task| keys_of(&task.wiring, task.id.index, state.stage, hasher);
-        let (ours, theirs, is_misplaced) = (keys(self), keys(parent), Rc::new(Cell::new(false)));
+        let their_keys = || keys_of(&parent.wiring, parent.id.index, state.stage, hasher);
+        let ours = keys_of(&self.wiring, self.id.index, stage, hasher);
+        let (theirs, is_misplaced) = (their_keys(), Rc::new(Cell::new(false)));
         let has_found_one = is_misplaced.clone();
         let keeps = Box::new(move |key: &[u8]| {
             has_found_one.update(|before| before || !theirs(key));
             ours(key)
         });
-        let copy = Rc::new(RefCell::new(StoreCopy::new(target.clone(), keeps, keys(parent))));
+        let copy = Rc::new(RefCell::new(StoreCopy::new(target.clone(), keeps, their_keys())));
         let (name, target) = (state.name.clone(), target.clone());
         copies.push(Copied { name, target, copy: copy.clone(), is_misplaced });
         copy

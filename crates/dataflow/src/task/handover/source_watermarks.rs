@@ -95,6 +95,14 @@ impl Task {
         }
     }
 
+    /// Whether one of its inputs goes on from the watermark that it had in the old generation.
+    pub(super) fn keeps_watermark_of(&self, tag: Tag) -> bool {
+        let (_, Input::Source { inlet, .. }) = self.inputs.roles[&tag] else { return true };
+        self.wiring
+            .carryover()
+            .is_none_or(|it| it.watermarks.contains(&self.graph().inlets[inlet].stream))
+    }
+
     pub(super) fn inherit_source_watermarks(&mut self, parents: &[Parent]) {
         self.writers.inherit(parents.iter().map(|it| &it.task.writers));
         let (mut saved, mut least) = (BTreeMap::new(), BTreeMap::<u32, Option<Time>>::new());
@@ -108,6 +116,9 @@ impl Task {
         let gathered = self.handover.least_watermarks.iter().flatten();
         least.extend(gathered.map(|(&space, &time)| (space, Some(time))));
         for tag in self.source_clocks().into_keys() {
+            if !self.keeps_watermark_of(tag) {
+                continue;
+            }
             let inherited = || least.get(&tag.space())?.filter(|&it| it < ENDED);
             let time = saved.get(&key(tag)).copied().or_else(inherited);
             time.into_iter().for_each(|time| self.received.insert(&key(tag), time));

@@ -5,27 +5,32 @@
 //! Where parents differ, the task takes what holds time back,
 //! so that for the keys of a parent that was ahead it is as if time had stood still for a moment.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
+use tagline_log::Tag;
 use tagline_state::StoreCopy;
 use tagline_state::encoding::DecodeError;
 
 use super::parents::Parent;
 use super::{Phase, Saved};
 use crate::api::Placement;
+use crate::api::arrivals::Arrivals;
 use crate::graph::division::Division;
 use crate::graph::forward::partitioner_of;
-use crate::graph::position_of;
-use crate::task::operator_chain::OperatorChain;
+use crate::graph::{NamedStore, position_of};
+use crate::task::inputs::Input;
+use crate::task::operator_chain::{LaneStore, OperatorChain};
 use crate::task::{Task, TaskError, archives};
 
 impl Task {
     /// Whether this rescale gives the keys that the job checks other own partitions.
     pub(super) fn places_keys_anew(&self) -> bool {
         let (graph, new) = (&self.lanes[0].graph, &self.wiring.job.plan);
-        self.wiring.ancestry.iter().any(|it| graph.places_keys_anew(&it.old.job.plan, new))
+        let mut rescale = self.wiring.ancestry.iter().filter(|it| it.carryover.is_none());
+        rescale.any(|it| graph.places_keys_anew(&it.old.job.plan, new))
     }
 
     /// Whether the rescale that made it did.
@@ -71,23 +76,22 @@ impl Task {
         let tasks = Vec::from_iter(parents.iter().map(|parent| &parent.task));
         let mut saved = Saved { ancestors: self.take_over_arenas(&parents)?, ..Saved::default() };
         finish_copies(&parents);
+        // A job that is replaced leaves nothing in its shuffles.
+        let shares_shuffles = self.wiring.carryover().is_none();
         for parent in &tasks {
             self.step.read_to = self.step.read_to.max(position_of(parent.last_replayed.stamp));
-            saved.closings.extend(parent.handover.store.read(|it| it.closings.clone()));
+            if shares_shuffles {
+                saved.closings.extend(parent.handover.store.read(|it| it.closings.clone()));
+            }
         }
         saved.old_tags = self.add_old_inputs(|_| true);
         self.inherit_positions(&tasks);
         saved.positions = self.inputs.inherited.clone();
-        self.inherit_received_clocks(&tasks);
-        self.inherit_age(&tasks);
-        for lane in tasks.iter().flat_map(|it| &it.lanes) {
-            self.heir_of(lane).inspect(|&heir| inherit_arrivals(&self.lanes[heir], lane));
+        if shares_shuffles {
+            self.inherit_received_clocks(&tasks);
         }
-        for (heir, lane) in self.lanes.iter().enumerate() {
-            let old = tasks.iter().flat_map(|it| &it.lanes);
-            let old = Vec::from_iter(old.filter(|it| self.heir_of(it) == Some(heir)));
-            archives::inherit(lane, &old, self.is_regrouped(lane.stage));
-        }
+        self.inherit_age(&tasks, &self.stage_successions(&tasks));
+        self.inherit_annexes(&tasks);
         saved.is_repartitioned = self.places_keys_anew();
         self.inherit_forwarding(&tasks, saved.is_repartitioned);
         self.handover.store.table.insert(&(), saved);
@@ -95,7 +99,9 @@ impl Task {
 
         self.changelog.resume();
         self.start();
-        self.inherit_senders(&tasks);
+        if shares_shuffles {
+            self.inherit_senders(&tasks);
+        }
         self.recount_consumed();
         self.commit(now);
         self.prepare_handover_report();
@@ -107,56 +113,124 @@ impl Task {
         Ok(())
     }
 
+    /// Each of its stores that gets entries, with its lane, and with the stores that give them and their lanes.
+    fn successions<'a>(&'a self, parents: &[&'a Task]) -> Vec<(LaneStore<'a>, Vec<LaneStore<'a>>)> {
+        let mut found = BTreeMap::<*const NamedStore, usize>::new();
+        let mut successions = Vec::new();
+        for parent in parents {
+            for lane in &parent.lanes {
+                for (at, theirs) in lane.graph.stores.iter().enumerate() {
+                    let Some(heir) = self.heir_of(parent, lane, at) else { continue };
+                    let number = *found.entry(heir.1).or_insert_with(|| {
+                        successions.push((heir, Vec::new()));
+                        successions.len() - 1
+                    });
+                    successions[number].1.push((lane, theirs));
+                }
+            }
+        }
+        successions
+    }
+
+    /// For each parent, its stages that give state to this task, each with the stage that gets it.
+    fn stage_successions(&self, parents: &[&Task]) -> Vec<BTreeSet<(usize, usize)>> {
+        let (stages, _) = self.wiring.locate(self.id.index);
+        let of = |parent: &&Task| {
+            let pairs =
+                parent.lanes.iter().flat_map(|lane| stages.clone().map(move |it| (lane, it)));
+            let is_heir = |&(lane, stage): &(&OperatorChain, usize)| {
+                (lane.stage, stage) == (0, 0) || self.heir_of_lane(parent, lane, stage).is_some()
+            };
+            pairs.filter(is_heir).map(|(lane, stage)| (lane.stage, stage)).collect()
+        };
+        parents.iter().map(of).collect()
+    }
+
     /// Takes some more of its parents' state that is merged in steps. Says whether it has all of that.
     fn merge_next_step(&self, parents: &[Parent]) -> bool {
         let (_, number) = self.wiring.locate(self.id.index);
-        self.lanes.iter().filter(|lane| self.is_regrouped(lane.stage)).all(|lane| {
-            let has = |hash| self.wiring.layout.stages[lane.stage].task_for(hash) == number;
-            let old =
-                parents.iter().flat_map(|it| &it.task.lanes).filter(|it| it.stage == lane.stage);
-            lane.graph.stores.iter().enumerate().all(|(at, store)| {
-                let Division::InSteps(ours, merge) = &store.division else { return true };
-                let theirs = old.clone().filter_map(|it| match &it.graph.stores[at].division {
-                    Division::InSteps(theirs, _) => Some(&**theirs),
-                    _ => None,
-                });
-                merge(&**ours, &Vec::from_iter(theirs), &has)
-            })
+        let parents = Vec::from_iter(parents.iter().map(|it| &it.task));
+        self.successions(&parents).into_iter().all(|((_, store), old)| {
+            let Division::InSteps(ours, merge) = &store.division else { return true };
+            let has = |hash| self.wiring.layout.stages[store.stage].task_for(hash) == number;
+            let theirs = old.iter().filter_map(|(_, it)| match &it.division {
+                Division::InSteps(theirs, _) => Some(&**theirs),
+                _ => None,
+            });
+            !self.is_regrouped(old[0].1.stage, store.stage)
+                || merge(&**ours, &Vec::from_iter(theirs), &has)
         })
     }
 
     /// The same for its share of the events that wait to be sorted.
     fn merge_sorters(&mut self, parents: &mut [Parent]) -> Result<bool, DecodeError> {
-        let (_, number) = self.wiring.locate(self.id.index);
-        let old = &self.wiring.ancestry.as_ref().expect("it has parents").old;
-        for lane in parents.iter_mut().flat_map(|it| &mut it.task.lanes).filter(|it| it.stage > 0) {
-            let (Some(heir), is_whole) = (self.heir_of(lane), !self.is_regrouped(lane.stage))
-            else {
-                continue;
-            };
-            let (own, step) = (&mut self.lanes[heir], &mut self.step);
-            let has = |hash| self.wiring.layout.stages[lane.stage].task_for(hash) == number;
-            let senders = &old.layout.stages[lane.stage - 1];
-            for (ours, theirs) in own.sorters.iter_mut().zip(&mut lane.sorters) {
-                let has_all = ours.inherit(theirs, |shuffle, sender, mut event| {
-                    let shuffle = &own.graph.shuffles[shuffle];
-                    if !(is_whole || shuffle.is_keyed) {
-                        // Such an event goes by the lane that sent it.
-                        let lane = if shuffle.from == 0 {
-                            sender
-                        } else {
-                            senders.partitions_of(sender)[0]
-                        };
-                        step.outbox.writable = Rc::new([lane]);
-                    }
-                    Ok(is_whole || has((shuffle.hash_next)(step, &mut event)?))
-                })?;
+        let wiring = self.wiring.clone();
+        let (_, number) = wiring.locate(self.id.index);
+        let heir_of_shuffle = |old: usize| match wiring.carryover() {
+            Some(carryover) => carryover.shuffles.get(&old).copied(),
+            None => Some(old),
+        };
+        for Parent { task, .. } in parents {
+            let lanes = task.lanes.iter().enumerate();
+            let sorters =
+                lanes.flat_map(|(index, lane)| (0..lane.sorters.len()).map(move |it| (index, it)));
+            for (index, sorter) in Vec::from_iter(sorters) {
+                let lane = &task.lanes[index];
+                let Some(first) = heir_of_shuffle(lane.sorters[sorter].first_shuffle()) else {
+                    continue;
+                };
+                let stage = self.graph().shuffles[first].to;
+                let Some(heir) = self.heir_of_lane(task, lane, stage) else { continue };
+                let is_whole = !self.is_regrouped(lane.stage, stage);
+                let (own, step) = (&mut self.lanes[heir], &mut self.step);
+                let has = |hash| wiring.layout.stages[stage].task_for(hash) == number;
+                let senders = &task.wiring.layout.stages[lane.stage - 1];
+                let ours = own.sorters.iter_mut().find(|it| it.sorts(first)).ok_or(DecodeError)?;
+                let theirs = &mut task.lanes[index].sorters[sorter];
+                let has_all =
+                    ours.inherit(theirs, heir_of_shuffle, |shuffle, sender, mut event| {
+                        let shuffle = &own.graph.shuffles[shuffle];
+                        if !(is_whole || shuffle.is_keyed) {
+                            // Such an event goes by the lane that sent it.
+                            let lane = if shuffle.from == 0 {
+                                sender
+                            } else {
+                                senders.partitions_of(sender)[0]
+                            };
+                            step.outbox.writable = Rc::new([lane]);
+                        }
+                        Ok(is_whole || has((shuffle.hash_next)(step, &mut event)?))
+                    })?;
                 if !has_all {
                     return Ok(false);
                 }
             }
         }
         Ok(true)
+    }
+
+    /// Merges what its parents' stores have beside their entries: the times of recent events, and archives.
+    fn inherit_annexes(&self, parents: &[&Task]) {
+        for ((lane, store), old) in self.successions(parents) {
+            for &(their_lane, theirs) in &old {
+                for (ours, theirs) in arrivals_of(lane, store).zip(arrivals_of(their_lane, theirs))
+                {
+                    ours.borrow_mut().inherit(&theirs.borrow());
+                }
+            }
+            archives::inherit((lane, store), &old, self.is_regrouped(old[0].1.stage, store.stage));
+        }
+    }
+
+    /// Whether it goes on in one of its inputs from its parents' position.
+    fn keeps_position_in(&self, tag: Tag) -> bool {
+        match self.inputs.roles.get(&tag) {
+            Some(&(_, Input::Source { inlet, .. })) => self
+                .wiring
+                .carryover()
+                .is_none_or(|it| it.positions.contains(&self.graph().inlets[inlet].stream)),
+            role => role.is_some(),
+        }
     }
 
     /// Goes on in each input from where the parent that had read the least of it was.
@@ -170,10 +244,13 @@ impl Task {
         }
         for ((tag, shard), positions) in found {
             let readers = parents.iter().filter(|it| it.inputs.roles.contains_key(&tag)).count();
-            let is_known = positions.len() == readers && self.inputs.roles.contains_key(&tag);
-            if let Some(least) =
+            let is_known = positions.len() == readers && self.keeps_position_in(tag);
+            if let Some(mut least) =
                 positions.into_iter().min_by_key(|it| it.offset).filter(|_| is_known)
             {
+                if !self.keeps_watermark_of(tag) {
+                    (least.watermark, least.uncapped) = (None, None);
+                }
                 self.inputs.set_position(tag, shard, least);
                 self.inputs.inherited.insert((tag, shard), least.stamp);
             }
@@ -197,11 +274,15 @@ impl Task {
     }
 }
 
-fn inherit_arrivals(heir: &OperatorChain, parent: &OperatorChain) {
-    let pairs = heir.graph.arrivals.iter().zip(&parent.graph.arrivals);
-    for ((_, ours), (_, theirs)) in pairs.filter(|((stage, _), _)| *stage == heir.stage) {
-        ours.borrow_mut().inherit(&theirs.borrow());
-    }
+/// The times of recent events that are kept in an annex of this store.
+fn arrivals_of<'a>(
+    lane: &'a OperatorChain,
+    host: &'a NamedStore,
+) -> impl Iterator<Item = &'a RefCell<Arrivals>> {
+    let is_hosted = |it: &&RefCell<Arrivals>| {
+        host.annexes.iter().any(|annex| Rc::ptr_eq(&annex.store, &it.borrow().store()))
+    };
+    lane.graph.arrivals.iter().map(|it| &*it.1).filter(is_hosted)
 }
 
 fn finish_copies(parents: &[Parent]) {

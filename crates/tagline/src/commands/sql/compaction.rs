@@ -26,16 +26,17 @@ pub(super) async fn edit_for(
     })
 }
 
-/// Fails if that edit would let compaction remove records that others have written.
+/// Fails if that edit would let compaction remove records that others have written, or a job that it `replaces`.
 pub(super) async fn check_loses_nothing(
     insert: &Insert,
     admin: &Admin,
     catalog: &Catalog,
+    replaces: bool,
 ) -> anyhow::Result<()> {
     let name = &insert.stream;
     if let Some(stream) = catalog.stream(name)
         && insert.is_upsert
-        && stream.owner.is_none()
+        && (stream.owner.is_none() || replaces)
         && !stream.cleanup.compacts()
     {
         let infos = admin.client().survey(&Vec::from_iter(stream.tags())).await?;

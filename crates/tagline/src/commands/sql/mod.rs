@@ -1,6 +1,7 @@
 //! `tagline sql`: statements from a file, from the command line or in a shell.
 
 mod compaction;
+mod replace;
 mod schema_supply;
 mod select;
 mod shell;
@@ -35,6 +36,8 @@ pub struct Args {
     /// Print each row of a SELECT as a JSON object
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    jobs: replace::Options,
 }
 
 /// Does what statements ask for. It connects only once one needs the cluster.
@@ -42,9 +45,12 @@ struct Executor {
     cluster: ClusterArg,
     admin: OnceCell<Admin>,
     json: bool,
+    jobs: replace::Options,
 }
 
-pub async fn run(Args { cluster, files, execute, interactive, json }: Args) -> anyhow::Result<()> {
+pub async fn run(
+    Args { cluster, files, execute, interactive, json, jobs }: Args,
+) -> anyhow::Result<()> {
     let mut scripts = Vec::new();
     for file in &files {
         let text = std::fs::read_to_string(file)
@@ -57,10 +63,11 @@ pub async fn run(Args { cluster, files, execute, interactive, json }: Args) -> a
     if let Some(text) = execute.or(piped.transpose().context("cannot read standard input")?) {
         scripts.push((None, text));
     }
-    let executor = Executor { cluster, admin: OnceCell::new(), json };
+    let executor = Executor { cluster, admin: OnceCell::new(), json, jobs };
     let mut session = Session::default();
     let actions = match prepare(&mut session, &scripts) {
         Ok(actions) => actions,
+        Err(error) if jobs.replacing.replace => return Err(error),
         Err(error) => executor.resumptions(&scripts).await.ok_or(error)?,
     };
     until_closed(executor.execute(actions).await)?;
@@ -124,16 +131,30 @@ impl Executor {
                         .taken_over
                         .extend(outputs.filter(|it| catalog.stream(it).is_none()).cloned());
                     let name = insert.spec.name.as_deref().unwrap_or_default();
+                    if let Some(mut request) = self.jobs.request(insert, &copy)? {
+                        compaction::check_loses_nothing(insert, admin, &catalog, true).await?;
+                        match self.jobs.check {
+                            true => line(request.check(admin, &[SQL], &mut copy).await?)?,
+                            false => request.judge(admin, &[SQL], &mut copy).await?,
+                        }
+                        continue;
+                    } else if self.jobs.check {
+                        let has_job = copy.job(name).is_some();
+                        line(format_args!(
+                            "{name} {}",
+                            if has_job { "runs this query already" } else { "would be a new job" }
+                        ))?;
+                    }
                     plan_to_run(insert, &copy)
                         .with_context(|| format!("the job {name} cannot start"))?;
-                    let args = start_args(insert, &copy);
+                    let args = start_args(insert, &copy, self.jobs.reprocess);
                     ensure!(
                         args.is_ok() || catalog.job(name).is_some(),
                         "an earlier INSERT gives the job {name} another plan, so no job was started. \
                          Insert into another table"
                     );
                     let args = args?;
-                    compaction::check_loses_nothing(insert, admin, &catalog).await?;
+                    compaction::check_loses_nothing(insert, admin, &catalog, false).await?;
                     if let Some(edit) = compaction::edit_for(insert, &args, admin, &copy).await? {
                         copy.dry_run(&edit)?;
                     }
@@ -146,7 +167,11 @@ impl Executor {
         for action in actions {
             match action {
                 Action::Print(text) => line(text)?,
-                Action::Insert(insert) => line(start(admin().await?, *insert).await?)?,
+                Action::Insert(_) | Action::Select(_) if self.jobs.check => {}
+                Action::Insert(insert) => {
+                    self.jobs.replace(admin().await?, &insert).await?;
+                    line(start(admin().await?, *insert, self.jobs.reprocess).await?)?;
+                }
                 Action::Select(select) => select::run(admin().await?, &select, self.json).await?,
             }
         }
@@ -163,19 +188,22 @@ async fn check_right_to_jobs(admin: &Admin) -> Result<(), AdminError> {
     }
 }
 
-fn start_args(insert: &Insert, catalog: &Catalog) -> anyhow::Result<StartArgs> {
+fn start_args(insert: &Insert, catalog: &Catalog, reprocess: bool) -> anyhow::Result<StartArgs> {
     let (mut spec, name) = (insert.spec.clone(), insert.spec.name.as_deref().unwrap_or_default());
     ensure!(
         catalog.job(name).is_none_or(|job| insert.has_plan_of(&job.plan.release.params)),
-        "the job {name} exists, and has another plan. `tagline job start sql --name {name}` resumes it. \
-         To start this query beside it, insert into another table, or SET 'pipeline.name'"
+        "the job {name} exists, and has another plan. With `tagline sql --replace`, this query takes its place. \
+         `tagline job start sql --name {name}` resumes the job as it is. To start this query beside it, insert into \
+         another table"
     );
     // The same query resumes its job however it is written now.
     if catalog.job(name).is_some() {
         spec.params.remove(QUERY_PARAM);
     }
     spec.params.insert(PLAN_PARAM.into(), plan_to_run(insert, catalog)?.clone());
-    Ok(StartArgs::of(SQL, spec).with_standbys(insert.standbys).for_sql(insert.taken_over.clone()))
+    Ok(StartArgs::of(SQL, spec)
+        .with_standbys(insert.standbys)
+        .for_sql(insert.taken_over.clone(), reprocess))
 }
 
 /// The plan that the job has, or else the newest that every worker can run.
@@ -187,10 +215,10 @@ fn plan_to_run<'a>(insert: &'a Insert, catalog: &'a Catalog) -> Result<&'a Strin
     }
 }
 
-async fn start(admin: &Admin, insert: Insert) -> anyhow::Result<String> {
+async fn start(admin: &Admin, insert: Insert, reprocess: bool) -> anyhow::Result<String> {
     let catalog = admin.catalog().await?;
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
-    let args = start_args(&insert, &catalog)?;
+    let args = start_args(&insert, &catalog, reprocess)?;
     let name = insert.spec.name.as_deref().unwrap_or_default();
     let advice = |job| advice_on_former_results(name, job, catalog.format());
     if let Some(advice) = catalog.job(name).and_then(|it| advice(&it.plan.release.params)) {
