@@ -142,8 +142,9 @@ class Recorder(threading.Thread):
             label = "median" if not rows else str(timeline[index]["second"] if timeline else index)
             stolen = max(page.get(("machine_stolen_microseconds_total",), 0) for page in pages) / 1e6
             longest = [Times(phase, pages).quantile(1) for phase in SUSPECTS]
-            rows.append([label, p99s[index], *longest, stolen, probe_ms[index] if probe_ms else ""])
-        return table(["second", "p99", *SUSPECTS.values(), "stolen", "probe"], rows)
+            moved = [sum(page.get(("storage_bytes_total", way), 0) for page in pages) / 1e6 for way in ("write", "read")]
+            rows.append([label, p99s[index], *longest, *moved, stolen, probe_ms[index] if probe_ms else ""])
+        return table(["second", "p99", *SUSPECTS.values(), "MB out", "MB in", "stolen", "probe"], rows)
 
 
 def phase_table(pages: dict[str, Page], seconds: int, timeline: Sequence[Second]) -> str:

@@ -34,6 +34,13 @@ impl Metrics {
         });
         page.counter("thread_microseconds", "Running, or waiting for a core", series);
 
+        let io = fs::read_to_string("/proc/self/io").unwrap_or_default();
+        let moved = ["read", "write"].into_iter().filter_map(|way| {
+            let bytes = io.lines().find_map(|it| it.strip_prefix(way)?.strip_prefix("_bytes: "))?;
+            Some((vec![("direction", way.into())], bytes.parse().ok()?))
+        });
+        page.counter("storage_bytes", "What the process has read from disks, and written", moved);
+
         let stolen = CpuTime::read().map(|it| (Labels::new(), it.withheld * TICK_US));
         page.counter("machine_stolen_microseconds", "CPU that the host has withheld", stolen);
         page

@@ -65,7 +65,7 @@ impl Server {
     ) -> Result<Self, StartError> {
         let (identity, memory) = (config.identity.clone(), config.tuning.memory);
         let started = std::time::Instant::now();
-        let disk = FileDisk::open(&dir)?.with_wal_cache(config.store.wal_cache_bytes);
+        let disk = FileDisk::open(&dir)?;
         let mut node = Node::open(Arc::new(disk), config, rand::random(), now(started))?;
         node.certificate_expiry_s = membership.as_ref().and_then(Membership::expiry_s);
 

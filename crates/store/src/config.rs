@@ -21,9 +21,8 @@ pub struct StoreConfig {
     /// Whether a sound folder stays unchanged until [`begin_writing`](super::Store::begin_writing).
     /// No job is given out till then. A node begins once a peer has confirmed its cluster.
     pub is_read_only: bool,
-    /// The most memory for a copy of the end of the write-ahead log, which then bypasses the page cache
-    /// where it can. With none, it goes through that. Whoever opens the [`FileDisk`](super::FileDisk) must pass this on.
-    pub wal_cache_bytes: u64,
+    /// Whether the write-ahead log is written past the page cache where that can be done, and then read back into it.
+    pub is_wal_direct: bool,
     /// The size at which a segment is full.
     pub segment_bytes: u64,
     /// The store reports its space as if the disk were no bigger than this.
@@ -65,7 +64,7 @@ impl Default for StoreConfig {
             salt: 0,
             disk_id: DiskId::default(),
             is_read_only: false,
-            wal_cache_bytes: 128 * MIB,
+            is_wal_direct: true,
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
             low_space_bytes: 1024 * MIB,
@@ -94,7 +93,7 @@ impl StoreConfig {
             salt: 0,
             disk_id: DiskId::default(),
             is_read_only: false,
-            wal_cache_bytes: MIB,
+            is_wal_direct: true,
             segment_bytes: 4 * KIB,
             max_disk_bytes: None,
             low_space_bytes: 96 * KIB,

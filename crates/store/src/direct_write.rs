@@ -61,8 +61,7 @@ impl DirectWrite {
         match written {
             Ok(len) if len == batch.packed().len() => {
                 let (file, range) = batch.extent(&pages);
-                let data = &batch.packed()[..(range.end - range.start) as usize];
-                pages.disk.end_direct_write(file, range.start, data);
+                pages.disk.end_direct_write(file, range);
                 Ok(IoResult(Outcome::Written(batch, Ok(()))))
             }
             Err(error)

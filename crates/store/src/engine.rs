@@ -121,7 +121,7 @@ impl Store {
             store.folder.doom_all(|file| matches!(file, FileName::Aside(..)));
         }
         store.logs.wal.is_cached =
-            store.config.wal_cache_bytes == 0 || !store.pages.disk.writes_directly();
+            !(store.config.is_wal_direct && store.pages.disk.writes_directly());
         store
             .cut_at_once()
             .map_err(|error| OpenError::Io { folder: store.pages.disk.location(), error })?;

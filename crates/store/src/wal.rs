@@ -346,6 +346,9 @@ impl Batch {
             self.zero_pages = 0;
         }
         synced(pages.disk.sync(file))?;
+        if !self.is_cached {
+            pages.disk.end_direct_write(file, pages.start_of(first)..pages.start_of(end));
+        }
         // Frees the data on this thread rather than the caller's.
         self.frames.iter_mut().for_each(|(_, data)| *data = Bytes::new());
         Ok(())

@@ -113,8 +113,8 @@ impl Disk for BallastedDisk {
         self.disk.begin_direct_write(file, range)
     }
 
-    fn end_direct_write(&self, file: FileName, offset: u64, data: &[u8]) {
-        self.disk.end_direct_write(file, offset, data)
+    fn end_direct_write(&self, file: FileName, range: Range<u64>) {
+        self.disk.end_direct_write(file, range)
     }
 
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {

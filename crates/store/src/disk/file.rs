@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -16,7 +15,7 @@ use rustix::fs::{Advice, OFlags, fadvise};
 
 use super::aligned::ALIGNMENT;
 use super::direct::{self, ReadAhead};
-use super::recent_writes::RecentWrites;
+use super::read_back::ReadBack;
 use super::{Disk, FileName};
 use crate::interface::OpenError;
 use crate::value_log::LogId;
@@ -33,7 +32,7 @@ pub struct FileDisk {
     open: Mutex<OpenFiles>,
     writes_directly: bool,
     is_read_only: bool,
-    recent_writes: Mutex<RecentWrites>,
+    read_back: Mutex<ReadBack>,
     read_ahead: Mutex<ReadAhead>,
 }
 
@@ -76,10 +75,10 @@ impl FileDisk {
             Ok(()) => Self {
                 writes_directly: direct::is_supported(&folder),
                 is_read_only: false,
+                read_back: ReadBack::new(path.clone()).into(),
                 path,
                 folder,
                 open: Mutex::default(),
-                recent_writes: RecentWrites::new(0).into(),
                 read_ahead: Mutex::default(),
             }
             .await_orphaned_writes()
@@ -92,12 +91,6 @@ impl FileDisk {
     /// Opens its files only for reading, so that they can be on a read-only mount. Every write then fails.
     pub fn read_only(mut self) -> Self {
         self.is_read_only = true;
-        self
-    }
-
-    /// Keeps up to so much of the last seconds of the write-ahead log in memory, if that bypasses the page cache.
-    pub fn with_wal_cache(self, bytes: u64) -> Self {
-        *self.recent_writes.lock() = RecentWrites::new(bytes);
         self
     }
 
@@ -145,7 +138,6 @@ impl FileDisk {
     }
 
     fn forget(&self, name: FileName) -> [Option<(Arc<File>, u64)>; 3] {
-        self.recent_writes.lock().forget(name, 0);
         let mut open = self.open.lock();
         open.changes += 1;
         [Access::Cached, Access::Exact, Access::Direct].map(|it| open.files.remove(&(name, it)))
@@ -217,9 +209,6 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, name: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        if is_wal(name) && self.recent_writes.lock().read(name, offset, buffer, Instant::now()) {
-            return Ok(buffer.len());
-        }
         let is_settled = self.read_ahead.lock().unsettled_from(name).is_none();
         let file =
             self.file(name, if is_settled { Access::Cached } else { Access::Exact }, false)?;
@@ -247,7 +236,6 @@ impl Disk for FileDisk {
     }
 
     fn write(&self, file: FileName, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.recent_writes.lock().forget(file, offset);
         self.file(file, Access::Cached, true)?.write_all_at(data, offset)
     }
 
@@ -260,12 +248,10 @@ impl Disk for FileDisk {
         {
             // The device has larger blocks, or the file is encrypted.
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                return self.write(name, offset, data);
+                self.write(name, offset, data)
             }
-            written => written?,
+            written => written,
         }
-        self.end_direct_write(name, offset, data);
-        Ok(())
     }
 
     fn writes_directly(&self) -> bool {
@@ -279,9 +265,9 @@ impl Disk for FileDisk {
         Some(file)
     }
 
-    fn end_direct_write(&self, name: FileName, offset: u64, data: &[u8]) {
-        if is_wal(name) {
-            self.recent_writes.lock().add(name, offset, data, Instant::now());
+    fn end_direct_write(&self, name: FileName, range: Range<u64>) {
+        if self.writes_directly && is_wal(name) {
+            self.read_back.lock().note_write(name, range);
         }
     }
 

@@ -5,7 +5,7 @@ mod ballast;
 mod direct;
 mod file;
 mod memory;
-mod recent_writes;
+mod read_back;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -129,8 +129,8 @@ pub trait Disk: Send + Sync {
         None
     }
 
-    /// Takes note that the caller has made that write.
-    fn end_direct_write(&self, _file: FileName, _offset: u64, _data: &[u8]) {}
+    /// Takes note that the caller has made that write, or an [uncached](Disk::write_uncached) one, of a log's next pages.
+    fn end_direct_write(&self, _file: FileName, _range: Range<u64>) {}
 
     /// Makes a file at least this long, with zeros, creating it if need be.
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()>;

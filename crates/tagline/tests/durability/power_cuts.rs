@@ -227,12 +227,13 @@ async fn a_power_cut_loses_nothing_that_was_acknowledged_from_value_logs() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_power_cut_loses_nothing_with_io_uring_or_where_that_is_forbidden() {
+async fn a_power_cut_loses_nothing_with_io_uring_or_where_that_is_forbidden_or_turned_off() {
     let mut trial = Trial::start(4).await;
-    for variable in ["TAGLINE_IO_URING=1", "VOLATILE_NO_RING=1"] {
+    for variable in ["TAGLINE_IO_URING=1", "VOLATILE_NO_RING=1", "TAGLINE_IO_URING=0"] {
         kill_all(&trial.nodes).await;
         for node in &mut trial.nodes {
             node.disk.cut_power();
+            node.command.retain(|it| !it.starts_with("TAGLINE_IO_URING="));
             node.command.insert(1, variable.into());
         }
         trial.start_nodes();

@@ -86,10 +86,11 @@ pub struct Args {
     /// The most disk that it may use, such as 500GiB
     #[arg(long, value_name = "SIZE")]
     disk_quota: Option<ByteSize>,
-    // At 2,000,000 events/s this saves three nodes about 0.8 cores, and a click 2 ms. It is off because a takeover then
-    // takes twice as long. Turn it on where CPU counts for more than that. See `journal/direct-wal.md`.
-    /// Write the log past the page cache, through io_uring where that is allowed. It takes less CPU but more memory, and slows takeovers
+    /// Write the log past the page cache, through io_uring where that is allowed, and read it back into the cache.
+    /// With `=false` a node takes more CPU, and reads less from its disk
     #[arg(long, env = "TAGLINE_IO_URING", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(default_value_t = true, action = clap::ArgAction::Set, value_name = "BOOL")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     io_uring: bool,
     /// The most threads that serve Kafka clients. As many again take large requests and answers
     /// [default: by the number of cores]
@@ -302,9 +303,7 @@ impl Args {
 
     /// Under a small quota, the room kept back and the files' sizes shrink in proportion.
     fn store(&self) -> StoreConfig {
-        let affordable = (tagline_stream::cli::machine_memory_bytes() / 32).min(512 << 20);
-        let wal_cache_bytes = if self.io_uring { affordable } else { 0 };
-        let usual = StoreConfig { wal_cache_bytes, ..StoreConfig::default() };
+        let usual = StoreConfig { is_wal_direct: self.io_uring, ..StoreConfig::default() };
         let Some(ByteSize(quota)) = self.disk_quota else { return usual };
         let unit = (quota / 32).max(1 << 20).next_multiple_of(1 << 20);
         StoreConfig {
