@@ -24,6 +24,8 @@ BESIDE = ["run_queue", "task_turn", "log_turn", "wal_write", "value_write", "sto
 PAUSES = ["await_beat", "await_disk", "await_message"]
 # The columns of the slowest seconds.
 SUSPECTS = {"producer": "prod", "commit": "commit", "wal_write": "wal", "value_write": "value", "log_turn": "logturn", "run_queue": "runq", "task_turn": "turn", "store_upkeep": "upkeep"}
+BY_WALL_CLOCKS = ["producer", "input_taken", "first_stage", "shuffle_taken", "later_stage", "fetched"]
+MAX_SKEW_MS = 1
 SLOWEST_SHOWN = 8
 LEAST_CORES_SHOWN = 0.03
 
@@ -33,9 +35,11 @@ Second = dict[str, Any]
 
 
 def fetch(url: str) -> str:
+    """Adds two series of its own, which say when the page was asked for and when it had come."""
     try:
+        asked = time.time()
         with urllib.request.urlopen(url, timeout=5) as page:
-            return str(page.read().decode())
+            return f"tagline_asked {asked}\ntagline_answered {time.time()}\n{page.read().decode()}"
     except OSError:
         return ""
 
@@ -113,7 +117,16 @@ class Recorder(threading.Thread):
         """Takes the load's account of the same seconds, and the longest sync of an outsider in each, if there are any."""
         whole, seconds = self.between(0, -1), len(self.pages) - 1
         parts = [phase_table(whole, seconds, timeline), self.task_table(seconds), thread_table(whole, seconds), self.slow_table(timeline, probe_ms)]
+        if (skew_ms := self.least_skew_ms()) > MAX_SKEW_MS:
+            parts.append(f"The clocks differ by {figure(skew_ms)} ms or more, which spoils {', '.join(BY_WALL_CLOCKS)}.")
         return "\n\n".join(parts)
+
+    def least_skew_ms(self) -> float:
+        """Each clock was read between the asking and the answer, which bounds how far it is from this machine's."""
+        pages = [page for second in self.pages[:5] for text in second.values() if ("wall_clock_seconds",) in (page := parse(text))]
+        ahead_at_least = max((it["wall_clock_seconds",] - it["answered",] for it in pages), default=0)
+        ahead_at_most = min((it["wall_clock_seconds",] - it["asked",] for it in pages), default=0)
+        return 1000 * (ahead_at_least - ahead_at_most)
 
     def task_table(self, seconds: int) -> str:
         means: defaultdict[str, dict[str, float]] = defaultdict(dict)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::time::SystemTime;
 
 use tagline_log::{CpuTime, phases};
 
@@ -33,6 +34,9 @@ impl Metrics {
             STATES.map(labels).into_iter().zip(*sums)
         });
         page.counter("thread_microseconds", "Running, or waiting for a core", series);
+
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        page.gauge("wall_clock_seconds", "The time on this machine", [(Labels::new(), wall)]);
 
         let io = fs::read_to_string("/proc/self/io").unwrap_or_default();
         let moved = ["read", "write"].into_iter().filter_map(|way| {

@@ -1,12 +1,14 @@
 //! Reading the write-ahead log into the page cache, just behind the direct writes that bypass it.
 //!
 //! A takeover reads a page for each of a task's recent markers. From the disk, each of those would be a
-//! request of its own, in front of the commits, just when a machine has died. This is only advice to the
-//! kernel, given by a thread for which nothing waits, and it is left out if that thread falls behind.
+//! request of its own, in front of the commits, just when a machine has died. Nothing waits for the
+//! thread that does this. It reads one piece at a time, and pieces are left out once it is a few megabytes behind,
+//! so a disk that is slow or busy is spared most of them.
 
 use std::fs::File;
 use std::num::NonZero;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
@@ -17,7 +19,7 @@ use super::FileName;
 /// So much is read at once. The kernel would shorten a request that is larger than the device takes, and
 /// a sync may have to wait behind one.
 const PIECE_BYTES: u64 = 256 << 10;
-const MAX_QUEUED: usize = 1024;
+const MAX_QUEUED: usize = 32;
 
 type Request = (FileName, Range<u64>, Advice);
 
@@ -70,8 +72,11 @@ fn start(folder: PathBuf) -> SyncSender<Request> {
     let (queue, requests) = sync_channel::<Request>(MAX_QUEUED);
     let advise = move || {
         for (name, range, advice) in requests {
-            if let Ok(file) = File::open(folder.join(name.to_string())) {
-                _ = fadvise(&file, range.start, NonZero::new(range.end - range.start), advice);
+            let Ok(file) = File::open(folder.join(name.to_string())) else { continue };
+            _ = fadvise(&file, range.start, NonZero::new(range.end - range.start), advice);
+            // Reading the piece's last byte waits for it, and must not make the kernel read further.
+            if advice == Advice::WillNeed && fadvise(&file, 0, None, Advice::Random).is_ok() {
+                _ = file.read_at(&mut [0], range.end - 1);
             }
         }
     };
