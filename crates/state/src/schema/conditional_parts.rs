@@ -30,6 +30,12 @@ impl Notes {
         self.forced.is_none()
     }
 
+    /// Whether the option, the list or the map at `path` holds the forced switch. A pass that left it empty would not meet that.
+    pub(crate) fn holds_forced_switch(&self, path: &str) -> bool {
+        let inner = self.forced.as_ref().and_then(|it| it.0.strip_prefix(path));
+        inner.is_some_and(|it| it.starts_with(['?', '[']))
+    }
+
     /// The variant of the enum at `path` that holds the forced switch. A pass through any other would not meet it.
     pub(crate) fn variant_with_forced_switch(
         &self,

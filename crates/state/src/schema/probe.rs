@@ -124,6 +124,8 @@ impl<'a> Probe<'a> {
         }
         if let Some(way) = self.notes.switch(&self.path, ways) {
             return way;
+        } else if self.notes.holds_forced_switch(&self.path) {
+            return 0;
         }
         self.notes.pass.chosen.push((self.path.clone(), ways));
         self.notes.choices.get(&self.path).map_or(0, |(visits, _)| visits % ways)
