@@ -30,6 +30,7 @@ pub use api::{
     TableSource, Timers, Unfinished, VersionedTable,
 };
 pub use api::{INPUT_PARAM, SCHEMA_PARAM};
+pub use api::{RecordContents, RejectedRecord};
 pub use error::PlanError;
 pub use evolution::{Replacement, ReplacementSpec, Rollout};
 pub use graph::Params;

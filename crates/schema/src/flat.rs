@@ -56,6 +56,8 @@ pub enum Scalar {
     Decimal(u8, u8),
     Date,
     TimestampMillis,
+    /// From strings to strings. In Avro a value may be null, and in Protobuf an absent map is an empty one.
+    StringMap,
 }
 
 /// A field's name and type, and whether it may be null or absent.
@@ -85,6 +87,7 @@ fn avro(name: &str, fields: &[FlatField<'_>]) -> String {
             }
             Scalar::Date => json!({"type": "int", "logicalType": "date"}),
             Scalar::TimestampMillis => json!({"type": "long", "logicalType": "timestamp-millis"}),
+            Scalar::StringMap => json!({"type": "map", "values": ["null", "string"]}),
         };
         match is_optional {
             true => json!({"name": name, "type": ["null", ty], "default": null}),
@@ -102,6 +105,7 @@ fn protobuf(name: &str, fields: &[FlatField<'_>]) -> String {
     }
     text += &format!("message {name} {{\n");
     for (number, &(name, ty, is_optional)) in (1..).zip(fields) {
+        let is_optional = is_optional && ty != Scalar::StringMap;
         let ty = match ty {
             Scalar::Boolean => "bool",
             Scalar::Int => "int32",
@@ -109,6 +113,7 @@ fn protobuf(name: &str, fields: &[FlatField<'_>]) -> String {
             Scalar::Double => "double",
             Scalar::String | Scalar::Decimal(..) | Scalar::Date => "string",
             Scalar::TimestampMillis => "google.protobuf.Timestamp",
+            Scalar::StringMap => "map<string, string>",
         };
         text +=
             &format!("  {}{ty} {name} = {number};\n", if is_optional { "optional " } else { "" });

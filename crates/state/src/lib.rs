@@ -75,7 +75,7 @@ pub use key_groups::{KeyGroup, KeyGroups};
 pub use keys::Keys;
 pub use memory::Unavailable;
 pub use memory::{Budget, Memory, Sizes};
-pub use once::{Novelty, Once};
+pub use once::{Events, Novelty, Once};
 pub use queues::Queues;
 pub use spill::{Evict, Evictor};
 pub use store_copy::{CopySource, KeyFilter, StoreCopy};

@@ -7,9 +7,11 @@ use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::block_store::{BlockStore, Drained};
 use crate::borrowed_key::Lookup;
-use crate::encoding::{Data, Time, recall};
+use crate::encoding::{Data, Time};
 use crate::expiring::{Archived, Expiring};
 use crate::keys::Keys;
 use crate::shed::{Shed, ShedScope};
@@ -30,14 +32,29 @@ pub enum Novelty {
 /// Each is remembered for the job's horizon after it was inserted, and until the watermark has passed it. Once
 /// the watermark has, it takes about three bytes of memory, and the rest is on disk. In one from
 /// `State::archived_once`, it takes none after a few minutes.
-pub struct Once<K> {
-    /// A key's latest time is its expiry, and the value has its other times.
-    times: Expiring<K, Vec<Time>>,
+///
+/// Each event can have a small [note](Once::insert_noted) of type `N`.
+pub struct Once<K, N = ()> {
+    times: Expiring<K, Events<N>>,
 }
 
-impl<K: Data> Once<K> {
+/// What a [`Once`] keeps of one key. The latest time is the entry's expiry.
+#[doc(hidden)]
+#[derive(Serialize, Deserialize)]
+pub struct Events<N> {
+    earlier: Vec<(Time, N)>,
+    note: N,
+}
+
+impl<N> Events<N> {
+    fn with_latest(self, time: Time) -> impl Iterator<Item = (Time, N)> {
+        self.earlier.into_iter().chain([(time, self.note)])
+    }
+}
+
+impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
     /// `times` must have a floor.
-    pub fn new(times: Expiring<K, Vec<Time>>) -> Self {
+    pub fn new(times: Expiring<K, Events<N>>) -> Self {
         Self { times }
     }
 
@@ -73,7 +90,19 @@ impl<K: Data> Once<K> {
     #[doc(hidden)]
     pub fn archived_by(self, add_archive: impl FnOnce(Rc<RefCell<BlockStore>>)) -> Self {
         add_archive(self.times.arena());
-        self.times.arena().borrow_mut().archive_under(|value| recall(value));
+        let codec = self.times.arena().borrow().codec.clone();
+        self.times.arena().borrow_mut().archive_in_parts(Box::new(move |entry| {
+            let events: Events<N> = codec.recall(entry.form, entry.value);
+            if events.earlier.is_empty() {
+                return Vec::new();
+            }
+            let part = |(time, note)| {
+                let mut value = Vec::new();
+                codec.put(&mut value, &Events::<N> { earlier: Vec::new(), note });
+                (time, codec.form(), value)
+            };
+            events.with_latest(entry.expiry).map(part).collect()
+        }));
         self.on_demand()
     }
 
@@ -97,7 +126,7 @@ impl<K: Data> Once<K> {
     where
         Q: Lookup<K> + ?Sized,
     {
-        if self.times_of(key).any(|it| it.abs_diff(time) <= tolerance)
+        if self.events_of(key).any(|it| it.0.abs_diff(time) <= tolerance)
             || !self.times.get_archived(key, around(time, tolerance)).is_empty()
         {
             Novelty::Seen
@@ -114,19 +143,53 @@ impl<K: Data> Once<K> {
     ///
     /// The cost grows with the number of times that a key has. If that may be large, make the time part of the key.
     pub fn insert(&mut self, key: &K, time: Time, logged: Time) {
-        let (others, latest) = self.times_with(key, time);
-        self.times.insert_capped(key, &others, latest, logged);
+        self.insert_noted(key, (time, N::default()), logged);
     }
 
-    /// The key's times with one more: all but the latest, and that.
+    /// The same with a note, which replaces any that the event has, unless it is the default.
+    pub fn insert_noted(&mut self, key: &K, event: (Time, N), logged: Time) {
+        let (events, latest) = self.events_with(key, event);
+        self.times.insert_capped(key, &events, latest, logged);
+    }
+
+    /// The key's events with one more, and the latest of their times.
     #[inline]
-    fn times_with(&mut self, key: &K, time: Time) -> (Vec<Time>, Time) {
-        let (floor, mut latest, mut others) = (self.floor(), time, Vec::new());
-        for known in self.times_of(key).filter(|&it| it != time) {
-            others.extend(Some(known.min(latest)).filter(|&it| it > floor || it == time));
-            latest = latest.max(known);
+    fn events_with(&mut self, key: &K, (time, note): (Time, N)) -> (Events<N>, Time) {
+        let Some((known, latest)) = self.times.get_held(key) else {
+            return (Events { earlier: Vec::new(), note }, time);
+        };
+        let (floor, mut all) = (self.floor(), Vec::from_iter(known.with_latest(latest)));
+        match all.iter_mut().find(|it| it.0 == time) {
+            Some(same) if note != N::default() => same.1 = note,
+            Some(_) => {}
+            None => all.push((time, note)),
         }
-        (others, latest)
+        all.sort_unstable_by_key(|it| it.0);
+        let (latest, note) = all.pop().expect("it has the new one");
+        all.retain(|it| it.0 > floor || it.0 == time);
+        (Events { earlier: all, note }, latest)
+    }
+
+    /// Announces a call of [`Once::remembered`], and says whether that can be made at once.
+    pub fn prefetch_remembered<Q>(&mut self, key: &Q, times: RangeInclusive<Time>) -> bool
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.times.try_prefetch(key) & self.times.prefetch_archived(key, times)
+    }
+
+    /// The time and the note of each of the key's remembered events within `times`, earliest first. It reads a page of each
+    /// segment of an archive that has any such time.
+    pub fn remembered<Q>(&mut self, key: &Q, times: RangeInclusive<Time>) -> Vec<(Time, N)>
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        let archived = self.times.get_archived(key, times.clone()).into_iter();
+        let mut all = Vec::from_iter(archived.map(|(events, time)| (time, events.note)));
+        all.extend(self.events_of(key).filter(|it| times.contains(&it.0)));
+        all.sort_by_key(|it| (it.0, it.1 == N::default()));
+        all.dedup_by_key(|it| it.0);
+        all
     }
 
     /// No event that has been forgotten was later than this.
@@ -146,38 +209,41 @@ impl<K: Data> Once<K> {
         self.times.keys()
     }
 
-    /// Removes a key and gives its times, for `Movable::take_entry`. The floor stays where it is.
-    pub fn take(&mut self, key: &K) -> Vec<Time> {
-        let times = Vec::from_iter(self.times_of(key));
-        if !times.is_empty() {
+    /// Removes a key and gives its times and their notes, for `Movable::take_entry`. The floor stays where it is.
+    pub fn take(&mut self, key: &K) -> Vec<(Time, N)> {
+        let events = Vec::from_iter(self.events_of(key));
+        if !events.is_empty() {
             self.times.remove(key);
         }
-        times
+        events
     }
 
-    /// Takes each key and time out of its archive, for `Movable::take_archived`.
-    pub fn drain_archive(&self) -> Drained<Archived<K, ()>> {
-        let without_value =
-            |Archived { key, expiry, born, .. }| Archived { key, value: (), expiry, born };
-        Box::new(self.times.drain_archive().map(move |it| it.map(without_value)))
+    /// Takes each key, time and note out of its archive, for `Movable::take_archived`.
+    pub fn drain_archive(&self) -> Drained<Archived<K, N>> {
+        let with_note = |Archived { key, value, expiry, born }: Archived<K, Events<N>>| Archived {
+            key,
+            value: value.note,
+            expiry,
+            born,
+        };
+        Box::new(self.times.drain_archive().map(move |it| it.map(with_note)))
     }
 
-    /// As [`Once::insert`], for an event that has come from an archive. It keeps its age.
+    /// As [`Once::insert_noted`], for an event that has come from an archive. It keeps its age.
     pub fn insert_archived(
         &mut self,
-        Archived { key, expiry, born, .. }: Archived<K, ()>,
+        Archived { key, value, expiry, born }: Archived<K, N>,
         logged: Time,
     ) {
-        let (value, expiry) = self.times_with(&key, expiry);
+        let (value, expiry) = self.events_with(&key, (expiry, value));
         self.times.insert_archived(&Archived { key, value, expiry, born }, logged);
     }
 
-    fn times_of<Q>(&mut self, key: &Q) -> impl Iterator<Item = Time> + use<K, Q>
+    fn events_of<Q>(&mut self, key: &Q) -> impl Iterator<Item = (Time, N)> + use<K, N, Q>
     where
         Q: Lookup<K> + ?Sized,
     {
-        let entry = self.times.get_held(key);
-        entry.into_iter().flat_map(|(others, latest)| others.into_iter().chain([latest]))
+        self.times.get_held(key).into_iter().flat_map(|(events, latest)| events.with_latest(latest))
     }
 }
 
@@ -185,7 +251,7 @@ fn around(time: Time, tolerance: u64) -> RangeInclusive<Time> {
     time.saturating_sub_unsigned(tolerance)..=time.saturating_add_unsigned(tolerance)
 }
 
-impl<K> Shed for Once<K> {
+impl<K, N> Shed for Once<K, N> {
     fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
         self.times.oldest_birth(scope)
     }

@@ -27,6 +27,7 @@ pub use tagline_dataflow::{ClusterFormat, DistinctSets, OperatorIdentity, Unfini
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replacement, ReplacementSpec, Replay, RescaleSpec};
 pub use tagline_dataflow::{NotWhole, whole_number};
+pub use tagline_dataflow::{RecordContents, RejectedRecord};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
 pub use tagline_log::Fullness;
 pub use tagline_metadata::{Partitioner, Priority};

@@ -106,6 +106,13 @@ impl<K: Key> AgedTimers<K> {
         self.0.borrow().grace_from(time, birth)
     }
 
+    /// How much of such a timer's grace is left, in milliseconds of age.
+    pub fn grace_left(&self, time: Time, birth: Birth) -> Time {
+        let young = self.0.borrow();
+        let left = young.grace_from(time, birth).0.saturating_sub(young.grace_start.0);
+        left.clamp(0, young.grace.get())
+    }
+
     /// The least time of the events that were born within the grace, or `Time::MAX` if none was. Timers for later
     /// times wait, unless they have reached the horizon. Unlike a watermark, it can fall.
     pub fn least_recent_time(&self) -> Time {

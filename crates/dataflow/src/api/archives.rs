@@ -39,7 +39,15 @@ impl<K: Key> State<K> {
     /// As [`State::once`], but events go to an [archive](State::archived) after a few minutes. So the horizon costs
     /// only disk. The process must announce each check with both [`Once::prefetch`] and [`Once::prefetch_archived`].
     pub fn archived_once<Q: Data>(&mut self, name: &str) -> Once<Q> {
-        self.once(name).archived_by(|arena| self.add_archive(arena, 0))
+        self.archived_once_with_notes(name)
+    }
+
+    /// The same with a [note](Once::insert_noted) of type `N` for each event.
+    pub fn archived_once_with_notes<Q: Data, N: Data + Default + PartialEq>(
+        &mut self,
+        name: &str,
+    ) -> Once<Q, N> {
+        self.noted_once(name).archived_by(|arena| self.add_archive(arena, 0))
     }
 
     pub(crate) fn add_archive(&mut self, arena: SharedArena, after_ms: Time) {

@@ -7,12 +7,11 @@ use super::intake::Decoder;
 use super::source_batch::Decoding;
 use crate::message::{LogClocks, Message};
 
-/// The most columns that a [`FieldDecoder`] can have.
-pub(super) const MAX_FIELDS: usize = 8;
+/// The fields of so many columns take no allocation.
+const INLINE_FIELDS: usize = 8;
 
 /// Makes an event of one field for each column.
-pub(super) type FieldDecoder<T> =
-    Box<dyn Fn(&[Option<Field<'_>>], &Message<'_>, LogClocks) -> Decoding<T>>;
+type FieldDecoder<T> = Box<dyn Fn(&[Option<Field<'_>>], &Message<'_>, LogClocks) -> Decoding<T>>;
 
 /// What a source has asked for.
 pub(super) struct BinaryOptions<T> {
@@ -24,6 +23,7 @@ pub(super) struct BinaryRecords<T> {
     values: RecordReader,
     keys: RecordReader,
     decode_fields: Option<FieldDecoder<T>>,
+    column_count: usize,
     json: Vec<u8>,
 }
 
@@ -32,9 +32,10 @@ impl<T> BinaryRecords<T> {
         BinaryOptions { columns, decode_fields }: BinaryOptions<T>,
         bare: Option<BareType>,
     ) -> Self {
+        let column_count = columns.as_ref().map_or(0, Vec::len);
         let (keys, values) =
             (RecordReader::of_keys(columns.clone()), RecordReader::of_values(bare, columns));
-        Self { values, keys, decode_fields, json: Vec::new() }
+        Self { values, keys, decode_fields, column_count, json: Vec::new() }
     }
 
     /// Decodes a record of any format, or names the schema that it needs first.
@@ -56,8 +57,12 @@ impl<T> BinaryRecords<T> {
             Err(Unread::Wants(id)) => return Err(id),
         };
         if let Some(decode) = &self.decode_fields {
-            let mut fields = [None; MAX_FIELDS];
-            return Ok(binary.read(&mut fields).and_then(|()| decode(&fields, message, clocks)));
+            let (mut few, mut many) = ([None; INLINE_FIELDS], Vec::new());
+            let fields = few.get_mut(..self.column_count).unwrap_or_else(|| {
+                many.resize(self.column_count, None);
+                &mut many
+            });
+            return Ok(binary.read(fields).and_then(|()| decode(fields, message, clocks)));
         }
         self.json.clear();
         let written = binary.to_json(&mut self.json);

@@ -6,34 +6,18 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
 use tagline_batch::BatchError;
 use tagline_state::Time;
 
 use super::binary_records::BinaryRecords;
 use super::columns::ColumnReader;
+use super::rejects::{RecordContents, Reject, RejectedRecord};
 use super::source_batch::{BatchWriter, Decoding, SourceBatch, TimeOf, empty_message};
 use crate::graph::batch::RunAhead;
 use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, Intake, OperatorContext, Origin, Unpacked};
 use crate::message::{Decoded, LogClocks, Message, WatermarkCap};
 use crate::watermark::Watermark;
-
-/// A decoder's error may quote any amount of its record, and the reject must still fit in a marker.
-const MAX_ERROR_BYTES: usize = 1024;
-
-/// A record that could not be decoded: see [`Job::rejects`](super::job::Job::rejects).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reject {
-    /// Its stream.
-    pub stream: String,
-    /// Its partition.
-    pub partition: u32,
-    /// Its offset in that partition.
-    pub offset: u64,
-    /// What was wrong with it, cut to 1 KiB.
-    pub error: String,
-}
 
 pub(super) type Decoder<T> = Box<dyn FnMut(&Message<'_>, LogClocks) -> Decoding<T>>;
 
@@ -54,7 +38,7 @@ pub(super) struct SourceIntake<T> {
     pub uncapped: Watermark,
     pub meter: Rc<InputMeter>,
     pub events: Downstream<T>,
-    pub rejects: Downstream<Reject>,
+    pub rejects: Downstream<RejectedRecord>,
     pub batch: SourceBatch<T>,
 }
 
@@ -102,16 +86,16 @@ impl<T> SourceIntake<T> {
         &mut self,
         step: &mut OperatorContext,
         decoded: Decoding<T>,
-        message: &Message<'_>,
+        (message, contents): (&Message<'_>, Option<Box<RecordContents>>),
         cap: WatermarkCap,
     ) {
         let decoded = match decoded {
             Ok(Decoded::Event(..)) if self.has_ended() => {
                 let error = "an event follows the heartbeat of Time::MAX that ended its partition";
-                return self.reject(step, message, error.into());
+                return self.reject(step, (message, contents), error.into());
             }
             Ok(decoded) => self.timed(decoded),
-            Err(error) => return self.reject(step, message, error),
+            Err(error) => return self.reject(step, (message, contents), error),
         };
         let is_held = self.is_watermark_held && matches!(decoded, Decoded::Event(..));
         let reached = if is_held { Time::MIN } else { self.watermark_of(&decoded, message, cap) };
@@ -157,21 +141,26 @@ impl<T> SourceIntake<T> {
         }
     }
 
+    /// A message that was decoded earlier is empty, and then its `contents` were copied if they are wanted.
     #[cold]
-    fn reject(&self, step: &mut OperatorContext, message: &Message<'_>, mut error: String) {
-        error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
-        assert!(self.rejects.is_attached(), "{error}; use Job::rejects to pass such records");
-        self.meter.note_reject(step.now, message, &error);
+    fn reject(
+        &self,
+        step: &mut OperatorContext,
+        (message, contents): (&Message<'_>, Option<Box<RecordContents>>),
+        error: String,
+    ) {
         let Message { partition, offset, logged, .. } = *message;
+        let contents = contents.or_else(|| self.batch.contents_of(message)).unwrap_or_default();
         let reject = Reject { stream: self.stream.clone(), partition, offset, error };
-        self.rejects.push_at(step, logged, reject);
+        self.meter.note_reject(step.now, offset, &reject.error);
+        reject.pass_on(*contents, step, (&self.rejects, logged));
     }
 }
 
 impl<T: 'static> Intake for SourceIntake<T> {
     fn push(&mut self, step: &mut OperatorContext, message: &Message<'_>, cap: WatermarkCap) {
         if let Some(decoded) = self.decode_one(step, message, cap) {
-            self.admit(step, decoded, message, cap);
+            self.admit(step, decoded, (message, None), cap);
         }
     }
 
@@ -221,7 +210,7 @@ impl<T: 'static> Intake for SourceIntake<T> {
                         None => Ok(decode(&message, clocks)),
                     };
                     match decoded {
-                        Ok(decoded) => batch.add(decoded),
+                        Ok(decoded) => batch.add_decoding(decoded, &message),
                         Err(id) => {
                             step.schemas.wait_for(id, logged);
                             break;
@@ -239,7 +228,7 @@ impl<T: 'static> Intake for SourceIntake<T> {
                     row.write_value(&mut json);
                     let (key, value, headers) = (row.key(), Some(&json[..]), row.headers());
                     let message = Message { key, value, headers, ..batch.next_message() };
-                    batch.add(decode(&message, clocks));
+                    batch.add_decoding(decode(&message, clocks), &message);
                 }
             }
         }
@@ -261,10 +250,12 @@ impl<T: 'static> Intake for SourceIntake<T> {
         shown: &Watermark,
     ) -> u64 {
         let next = self.batch.next_offset;
-        if let Some((offset, decoded)) = self.batch.singles.pop_front_if(|it| it.0 == next) {
+        if let Some((offset, decoded, contents)) =
+            self.batch.singles.pop_front_if(|it| it.0 == next)
+        {
             origin_of(step).move_to(offset);
             let message = empty_message(origin_of(step), logged);
-            self.admit(step, decoded, &message, WatermarkCap::plain(logged));
+            self.admit(step, decoded, (&message, contents), WatermarkCap::plain(logged));
             step.raise(shown, self.watermark.get());
             self.batch.next_offset += 1;
         } else {

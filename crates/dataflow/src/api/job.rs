@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::str::FromStr;
 use std::time::Duration;
 
-use super::intake::Reject;
+use super::rejects::{RejectStreams, RejectedRecord};
 use super::sink::align_sinks;
 use super::source::Source;
 use super::stream::Stream;
@@ -29,9 +29,8 @@ const DEFAULT_HORIZON: Duration = Duration::from_secs(24 * 3600);
 /// [`inspect`](crate::inspect). Both are [adjustable](Job::adjustable).
 pub struct Job {
     pub(super) graph: Rc<RefCell<Graph>>,
-    rejects: Downstream<Reject>,
-    /// One for each call of [`Job::rejects`].
-    reject_streams: Vec<Downstream<Reject>>,
+    pub(super) rejects: Downstream<RejectedRecord>,
+    pub(super) reject_streams: RejectStreams,
     params: Params,
     /// The parameters that were asked for, with their values.
     known: Vec<(String, String)>,
@@ -46,7 +45,7 @@ impl Job {
         let mut job = Self {
             graph: Rc::default(),
             rejects: Downstream::new(),
-            reject_streams: Vec::new(),
+            reject_streams: RejectStreams::default(),
             params: params.clone(),
             known: Vec::new(),
             adjustable: vec!["marker-interval".into(), "history".into(), "accept-losses".into()],
@@ -89,16 +88,6 @@ impl Job {
         let graph = self.graph.borrow();
         let default = millis(DEFAULT_HORIZON).max(graph.grace.get());
         graph.horizon.set(self.horizon.map_or(default, millis));
-    }
-
-    /// Sends each reject to every stream that takes them. If none does, a bad record stops the job.
-    fn connect_rejects(&mut self) {
-        let streams = std::mem::take(&mut self.reject_streams);
-        if streams.iter().any(Downstream::is_attached) {
-            self.rejects.attach(move |step, reject| {
-                streams.iter().for_each(|stream| stream.push(step, reject.clone()));
-            });
-        }
     }
 
     pub(super) fn knows(&self, parameter: &str) -> bool {
@@ -206,8 +195,8 @@ impl Job {
             Stream::new(self.graph.clone(), Watermark::behind(vec![clock.clone()]), vec![inlet]);
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
         let meter = Rc::new(InputMeter::new(self.graph.borrow().promised_grace.clone()));
-        let inlet =
-            source.into_inlet(bare_type, clock, meter, events.outlet.clone(), self.rejects.clone());
+        let rejects = (self.rejects.clone(), self.graph.borrow().keeps_rejected_contents.clone());
+        let inlet = source.into_inlet(bare_type, clock, meter, events.outlet.clone(), rejects);
         if let Some(Idleness { saved, .. }) = &inlet.idleness {
             let subject = (0, "a table", &*format!("idleness of {}", inlet.stream));
             self.graph.borrow_mut().keep::<(), Quiet>(subject, saved.store(), saved.view());
@@ -223,14 +212,6 @@ impl Job {
     /// (`journal/bugs/session-outstays-the-watermark.md`). An upgrade cannot change it.
     pub fn close_sessions_at_once(&mut self) {
         self.graph.borrow_mut().closes_sessions_at_once = true;
-    }
-
-    /// The records of all sources that could not be decoded. A job that does not take them stops
-    /// at such a record, and shows it in `tagline status`. Each call gives a stream of all of them.
-    pub fn rejects(&mut self) -> Stream<Reject> {
-        let timeless = Stream::new(self.graph.clone(), Watermark::least(Vec::new()), Vec::new());
-        self.reject_streams.push(timeless.outlet.clone());
-        timeless
     }
 
     /// Names the job's tasks: first those that read its sources, then those after each shuffle.

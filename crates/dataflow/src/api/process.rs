@@ -289,9 +289,16 @@ impl<K: Key> State<K> {
     /// Remembers events by their keys and times for the job's [horizon](super::job::Job::horizon), and says of each
     /// whether it is new, seen, or too old to tell.
     pub fn once<Q: Data>(&mut self, name: &str) -> Once<Q> {
+        self.noted_once(name)
+    }
+
+    pub(super) fn noted_once<Q: Data, N: Data + Default + PartialEq>(
+        &mut self,
+        name: &str,
+    ) -> Once<Q, N> {
         let mut arena = BlockStore::new();
         arena.hold_for(self.graph.borrow().horizon.clone(), 0, ExpireBy::Floor);
-        let arena = self.add_arena::<Q, Vec<Time>>(name, arena);
+        let arena = self.add_arena::<Q, tagline_state::Events<N>>(name, arena);
         let times = self.add_floor(name, arena);
         let floor = self.floors.last().expect("it was just added").clone();
         let inherit = Division::InSteps(floor, |own, parents, _| {

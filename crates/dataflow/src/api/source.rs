@@ -1,5 +1,6 @@
 //! Sources: how a stream's records become events, and move event time.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,10 +10,11 @@ use tagline_metadata::Priority;
 use tagline_schema::{BareType, Column};
 use tagline_state::{Table, Time};
 
-use super::binary_records::{BinaryOptions, BinaryRecords, FieldDecoder, MAX_FIELDS};
+use super::binary_records::{BinaryOptions, BinaryRecords};
 use super::columns::{ColumnReader, NumberedFields, field_reader, numbered_reader, struct_reader};
 use super::framing::from_json_quickly;
-use super::intake::{Decoder, Reject, SourceIntake};
+use super::intake::{Decoder, SourceIntake};
+use super::rejects::RejectedRecord;
 use super::source_batch::{SourceBatch, TimeOf};
 use crate::graph::idleness::Idleness;
 use crate::graph::input_meter::InputMeter;
@@ -53,7 +55,7 @@ pub struct Source<T> {
 }
 
 impl<T: 'static> Source<T> {
-    /// A stream whose records `decode` understands. An error makes the record a [`Reject`].
+    /// A stream whose records `decode` understands. An error makes the record a [`Reject`](crate::Reject).
     pub fn new(
         stream: &str,
         mut decode: impl FnMut(&Message<'_>) -> Result<Decoded<T>, String> + 'static,
@@ -124,7 +126,7 @@ impl<T: 'static> Source<T> {
     /// Also reads Avro and Protobuf. Each such value is decoded by its schema in the cluster's registry, and the
     /// source's decoder gets the JSON that the same event would have had. So does it for the key of a null value.
     ///
-    /// The task waits for a schema that it cannot get. A record that is damaged, or whose schema does not exist, is a [`Reject`].
+    /// The task waits for a schema that it cannot get. A record that is damaged, or whose schema does not exist, is a [`Reject`](crate::Reject).
     pub fn with_schemas(self) -> Self {
         Self { binary: Some(BinaryOptions { columns: None, decode_fields: None }), ..self }
     }
@@ -134,18 +136,27 @@ impl<T: 'static> Source<T> {
         Self { binary: Some(BinaryOptions { columns: Some(columns), decode_fields: None }), ..self }
     }
 
-    /// The same without any JSON: `decode` makes an event of those values, for at most eight columns.
+    /// The same without any JSON: `decode` makes an event of those values.
     pub fn with_schema_fields<const N: usize>(
         self,
         columns: [Column; N],
         decode: impl Fn(&[Option<Field<'_>>; N], &Message<'_>, LogClocks) -> Result<Decoded<T>, String>
         + 'static,
     ) -> Self {
-        const { assert!(N <= MAX_FIELDS) };
-        let decode: FieldDecoder<T> = Box::new(move |fields, message, clocks| {
-            decode(fields.first_chunk().expect("there are enough"), message, clocks)
-        });
-        let binary = BinaryOptions { columns: Some(columns.into()), decode_fields: Some(decode) };
+        self.with_schema_field_list(columns.into(), move |fields, message, clocks| {
+            decode(fields.first_chunk().expect("there is one for each column"), message, clocks)
+        })
+    }
+
+    /// The same for a decoder that learns its columns only when it runs.
+    pub fn with_schema_field_list(
+        self,
+        columns: Vec<Column>,
+        decode: impl Fn(&[Option<Field<'_>>], &Message<'_>, LogClocks) -> Result<Decoded<T>, String>
+        + 'static,
+    ) -> Self {
+        let binary =
+            BinaryOptions { columns: Some(columns), decode_fields: Some(Box::new(decode)) };
         Self { binary: Some(binary), ..self }
     }
 
@@ -213,7 +224,7 @@ impl<T: 'static> Source<T> {
         clock: Watermark,
         meter: Rc<InputMeter>,
         events: Downstream<T>,
-        rejects: Downstream<Reject>,
+        (rejects, keeps_contents): (Downstream<RejectedRecord>, Rc<Cell<bool>>),
     ) -> SourceNode {
         let Self {
             stream,
@@ -249,7 +260,7 @@ impl<T: 'static> Source<T> {
             meter: meter.clone(),
             events,
             rejects,
-            batch: SourceBatch::default(),
+            batch: SourceBatch::new(keeps_contents),
         };
         SourceNode {
             stream,

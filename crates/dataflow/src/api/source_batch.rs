@@ -1,9 +1,12 @@
 //! The batch that a source is decoding or releasing in one partition.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
+use std::rc::Rc;
 
 use tagline_state::Time;
 
+use super::rejects::RecordContents;
 use crate::graph::batch::{Batch, HeldBatch, Row};
 use crate::graph::{OperatorContext, Origin};
 use crate::message::{Decoded, Message};
@@ -22,19 +25,34 @@ pub(super) struct SourceBatch<T> {
     pub rows: Batch<T>,
     pub held: Vec<Box<dyn HeldBatch>>,
     /// The heartbeats and the records that may be rejected, each after its offset.
-    pub singles: VecDeque<(u64, Decoding<T>)>,
+    pub singles: VecDeque<(u64, Decoding<T>, Option<Box<RecordContents>>)>,
     /// Whether one of those may have ended the partition.
     pub may_have_ended: bool,
-}
-
-impl<T> Default for SourceBatch<T> {
-    fn default() -> Self {
-        let (times, rows, held, singles) = Default::default();
-        Self { first_offset: 0, next_offset: 0, times, rows, held, singles, may_have_ended: false }
-    }
+    /// Whether the job wants the keys and values of its rejects.
+    keeps_contents: Rc<Cell<bool>>,
 }
 
 impl<T> SourceBatch<T> {
+    pub fn new(keeps_contents: Rc<Cell<bool>>) -> Self {
+        let (first_offset, next_offset, times, rows, held, singles, may_have_ended) =
+            Default::default();
+        Self {
+            first_offset,
+            next_offset,
+            times,
+            rows,
+            held,
+            singles,
+            may_have_ended,
+            keeps_contents,
+        }
+    }
+
+    /// What a reject of this record is to have of it.
+    pub fn contents_of(&self, message: &Message<'_>) -> Option<Box<RecordContents>> {
+        self.keeps_contents.get().then(|| RecordContents::of(message).into())
+    }
+
     pub fn end_offset(&self) -> u64 {
         self.first_offset + self.times.len() as u64
     }
@@ -96,6 +114,21 @@ impl<T> BatchWriter<'_, T> {
     /// Adds what that record turned out to be.
     #[inline(always)]
     pub fn add(&mut self, decoded: Decoding<T>) {
+        self.add_or(decoded, |_| None);
+    }
+
+    /// The same for a record whose key and value are at hand.
+    #[inline(always)]
+    pub fn add_decoding(&mut self, decoded: Decoding<T>, message: &Message<'_>) {
+        self.add_or(decoded, |batch| batch.contents_of(message));
+    }
+
+    #[inline(always)]
+    fn add_or(
+        &mut self,
+        decoded: Decoding<T>,
+        contents: impl FnOnce(&SourceBatch<T>) -> Option<Box<RecordContents>>,
+    ) {
         let offset = self.origin.offset;
         match decoded {
             Ok(Decoded::Event(event, time)) if !self.batch.may_have_ended => {
@@ -103,14 +136,14 @@ impl<T> BatchWriter<'_, T> {
                 row.time = self.time_of.map_or(time, |time_of| time_of(&row.event));
                 self.batch.times.push(row.time);
             }
-            other => self.add_single(other),
+            other => self.add_single(other, contents(self.batch)),
         }
     }
 
     #[cold]
-    fn add_single(&mut self, decoded: Decoding<T>) {
+    fn add_single(&mut self, decoded: Decoding<T>, contents: Option<Box<RecordContents>>) {
         self.batch.may_have_ended |= matches!(decoded, Ok(Decoded::Heartbeat(Time::MAX)));
-        self.batch.singles.push_back((self.origin.offset, decoded));
+        self.batch.singles.push_back((self.origin.offset, decoded, contents));
         self.batch.times.push(Time::MIN);
     }
 }

@@ -70,9 +70,17 @@ impl Rollout {
             let edit =
                 Edit::UpgradeJob { name: name.clone(), from: (job.id, job.revision), release };
             return Ok(Self { edit, changes: Vec::new() });
-        } else if let Some(mut history) = history.take_if(|it| it.trial.is_some()) {
-            let rollout = Self::undo(job, release, &mut history)?;
-            return check_functions(&history).map(|()| rollout);
+        } else if let Some(on_trial) = history.as_ref().filter(|it| it.trial.is_some()) {
+            let (mut undone, finalized) =
+                (on_trial.clone(), SchemaHistory { trial: None, ..on_trial.clone() });
+            let is_final =
+                |it| evolve(Some(it), [now, &release], graph).is_ok_and(|it| it.0.trial.is_none());
+            match Self::undo(job, release.clone(), &mut undone) {
+                Ok(rollout) => return check_functions(&undone).map(|()| rollout),
+                // One that cannot be rolled back ends the way back from the earlier one too.
+                Err(_) if is_final(finalized.clone()) => history = Some(finalized),
+                Err(refusal) => return Err(refusal),
+            }
         }
         let (history, changes) = evolve(history, [now, &release], graph).map_err(summarize)?;
         check_functions(&history)?;

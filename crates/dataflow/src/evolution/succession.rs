@@ -3,7 +3,7 @@
 //! An upgrade that only adds and converts is *on trial*: it can be rolled back until it is finalized. One
 //! that discards or moves anything is final at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_metadata::Release;
 use tagline_state::schema::change::Comparison;
@@ -173,8 +173,11 @@ impl Successor<'_> {
         match comparison.compare("", &old, &new) {
             Ok(change) => {
                 self.is_final |= change.is_one_way(&self.conversions);
-                let changes = self.history.changes.entry(subject.into()).or_default();
-                changes.push((self.history.version, change));
+                // Shuffled events then keep their form, so that old tasks wait only at a new variant.
+                if !(shuffle_in(subject).is_some() && change.keeps_bytes()) {
+                    let changes = self.history.changes.entry(subject.into()).or_default();
+                    changes.push((self.history.version, change));
+                }
             }
             Err(refusal) => self.refusals.push(refusal),
         }
@@ -191,6 +194,7 @@ impl Successor<'_> {
             subject.starts_with("state \"")
                 || subject.starts_with("output ")
                 || !is_in_both && subject.starts_with("input ")
+                || subject == Release::RETURNED_REJECTS && !was.contains_key(subject)
                 || shuffle_in(subject).is_some_and(|it| !was.contains_key(&format!("shuffle {it}")))
                 || event_codecs(self.graph)
                     .any(|(it, _)| was.contains_key(&it) && below(subject, &it).is_some())
@@ -212,6 +216,12 @@ impl Successor<'_> {
                 self.differences.push(format!("{subject} is no longer paced"));
                 self.is_final = true;
             }
+        }
+        let returns_rejects =
+            |shape: &BTreeMap<_, _>| shape.contains_key(Release::RETURNED_REJECTS);
+        if returns_rejects(would_be) && !returns_rejects(was) {
+            self.differences.push("later steps can reject records".into());
+            self.is_final = true;
         }
         if begins_forwarding {
             self.differences.push("misplaced events and state go to their keys' partitions".into());

@@ -95,6 +95,9 @@ pub(super) fn explain(
              window or join, or without its last, and events that are on their way do not suit that. \
              Keep it as it was, and give the new operator a branch and a key_by of its own"
         ),
+        Some("returned") => format!(
+            "{change}, with those that are on their way; keep a call of Job::reject, and filter out its records"
+        ),
         Some("stage") => format!(
             "{subject} would begin or cease to need a single task, to keep events in order for a later \
              shuffle or for timers_on; keep that as it was"

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tagline_metadata::{Incident, Incidents, InputReport, KeyPlacement, PartitionWatermark};
 use tagline_state::{Grace, Time};
 
+use crate::api::Reject;
 use crate::graph::SourceNode;
-use crate::message::Message;
 
 /// A warning quotes no more of a decoder's error than this.
 const MAX_DETAIL_BYTES: usize = 200;
@@ -60,9 +60,8 @@ impl InputMeter {
         }
     }
 
-    pub fn note_reject(&self, now: Duration, message: &Message<'_>, error: &str) {
-        let error = &error[..error.floor_char_boundary(MAX_DETAIL_BYTES)];
-        self.rejects.borrow_mut().note(now, message.offset, error.into());
+    pub fn note_reject(&self, now: Duration, offset: u64, error: &str) {
+        self.rejects.borrow_mut().note(now, offset, shortened(error).into());
     }
 }
 
@@ -108,11 +107,17 @@ impl SourceNode {
 
 /// The events that a task has [rejected](crate::Stream::counted_as_rejects) after decoding, by the number of their source.
 #[derive(Default)]
-pub struct RejectedEvents(BTreeMap<usize, Counter<Rc<str>>>);
+pub struct RejectedEvents(BTreeMap<usize, Counter<(u32, Rc<str>)>>);
 
 impl RejectedEvents {
     pub fn note(&mut self, now: Duration, source: usize, detail: Rc<str>) {
-        self.0.entry(source).or_default().note(now, 0, detail);
+        self.0.entry(source).or_default().note(now, 0, (Incident::NO_PARTITION, detail));
+    }
+
+    /// The same for a record whose partition and offset are known.
+    pub fn note_record(&mut self, now: Duration, source: usize, reject: &Reject) {
+        let detail = (reject.partition, shortened(&reject.error).into());
+        self.0.entry(source).or_default().note(now, reject.offset, detail);
     }
 
     pub fn reports(
@@ -122,10 +127,14 @@ impl RejectedEvents {
     ) -> impl Iterator<Item = InputReport> {
         self.0.iter().map(move |(&source, counter)| InputReport {
             stream: sources[source].stream.clone(),
-            rejects: counter.report(now, Incident::NO_PARTITION, Rc::to_string),
+            rejects: counter.report(now, counter.detail.0, |it| it.1.to_string()),
             ..InputReport::default()
         })
     }
+}
+
+fn shortened(error: &str) -> &str {
+    &error[..error.floor_char_boundary(MAX_DETAIL_BYTES)]
 }
 
 fn describe_delay(delay_ms: &Time) -> String {

@@ -31,7 +31,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_batch::{BatchError, Columns, Records};
-use tagline_metadata::Priority;
+use tagline_metadata::{Priority, Release};
 use tagline_state::schema::conversion::DeclaredConversion;
 use tagline_state::schema::probe::Schema;
 use tagline_state::schema::stored_type::StoredType;
@@ -79,6 +79,8 @@ pub enum InputGroup {
         /// Whether they are read in the order of positions.
         is_ordered: bool,
     },
+    /// Like `Ahead`, for the records that later stages have [rejected](crate::Job::reject).
+    ReturnedRejects,
 }
 
 impl InputGroup {
@@ -293,6 +295,10 @@ pub struct Graph {
     pub(crate) rekeyed_stages: BTreeSet<usize>,
     /// One for each sink.
     pub outputs: Vec<Output>,
+    /// Where the first task puts the records that later steps [reject](crate::Job::reject), if any step does.
+    pub(crate) returned_rejects: Option<Downstream<crate::api::RejectedRecord>>,
+    /// Whether the job wants the keys and values of its rejects.
+    pub(crate) keeps_rejected_contents: Rc<std::cell::Cell<bool>>,
     /// One for each output, until the job's function has returned.
     pub(crate) detours: Vec<Detour>,
     /// Each with its stage, upstream first.
@@ -491,6 +497,9 @@ impl Graph {
             facts.push((format!("shuffle {number}"), fact));
         }
         facts.extend(self.forwarding_facts());
+        if self.returned_rejects.is_some() {
+            facts.push((Release::RETURNED_REJECTS.into(), "sent to the first task".into()));
+        }
         for stage in &self.narrow_stages {
             facts.push((format!("stage {stage}"), "run by one task".into()));
         }

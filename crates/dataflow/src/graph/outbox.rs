@@ -44,6 +44,9 @@ pub(crate) trait Destinations {
 
     /// Where items are forwarded to a partition of the first stage.
     fn forwarding_tag(&self, partition: u32) -> Tag;
+
+    /// Where rejects are sent back to the first task.
+    fn returned_rejects(&self) -> Tag;
 }
 
 pub struct Outbox {
@@ -170,6 +173,15 @@ impl Outbox {
         self.add_item(self.destinations.forwarding_tag(header.partition), |out| {
             put(out, &header);
             encode(out)
+        });
+    }
+
+    /// Adds the reject that `encode` writes, for the job's first task.
+    pub(crate) fn return_reject(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        self.add_item(self.destinations.returned_rejects(), |out| {
+            let start = out.len();
+            encode(out);
+            out.len() - start
         });
     }
 

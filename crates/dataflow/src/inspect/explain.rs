@@ -205,7 +205,9 @@ fn name_input(wiring: &PlannedJob, tag: Tag) -> (String, Option<u32>) {
     if let Some(at) = stream_spaces.iter().position(|&space| space == tag.space()) {
         return (plan.streams[at].name.clone(), Some(tag.index()));
     }
-    if tag.space() == wiring.job.first_space && tag.is_shared() {
+    if Some(tag) == wiring.job.returned_rejects() {
+        return ("rejects of later stages".into(), None);
+    } else if tag.space() == wiring.job.first_space && tag.is_shared() {
         let is_events = tag.index() < wiring.layout.stages[0].tasks;
         return (
             if is_events { "forwarded events" } else { "progress of forwarding" }.into(),

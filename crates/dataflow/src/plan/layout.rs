@@ -3,6 +3,7 @@
 //! ```text
 //! the job's first space      changelogs, one for each task
 //!                            forwarded events and progress, in shared tags
+//!                            returned rejects, in a shared tag that later generations keep
 //!                            the tags of each shuffle that an upgrade has added, in the order below
 //!                            the archives of stores, in shared tags at the top
 //! then, for each shuffle     its events, a tag for each receiving task
@@ -449,6 +450,10 @@ impl Destinations for PlannedJob {
 
     fn forwarding_tag(&self, partition: u32) -> Tag {
         self.job.forwarded(self.layout.stages[0].owners[partition as usize])
+    }
+
+    fn returned_rejects(&self) -> Tag {
+        self.job.returned_rejects().expect("the job reads a stream")
     }
 }
 

@@ -24,7 +24,7 @@ pub(super) fn separate_feeds(inputs: &mut Inputs, binding: &Binding, graph: &Gra
             Input::Events { shuffle, .. } | Input::Watermarks { shuffle, .. } => {
                 binding.shuffle_added_at(shuffle)
             }
-            Input::Forwarded(_) => None,
+            Input::Forwarded(_) | Input::ReturnedRejects => None,
         };
         let added = |version| InputGroup::Added { version, is_ordered: feed.is_ordered() };
         inputs.add(tag, version.map_or(feed, added), input);

@@ -212,7 +212,9 @@ impl Task {
                 _ if old_tags.contains(&tag) => {}
                 // The stream's retention trims it, and the hold keeps that behind the job.
                 Input::Source { .. } => pins.holds.push(own),
-                Input::Events { .. } | Input::Forwarded(_) => pins.trims.push((shard, tag, stamp)),
+                Input::Events { .. } | Input::Forwarded(_) | Input::ReturnedRejects => {
+                    pins.trims.push((shard, tag, stamp));
+                }
                 // On each shard one reader trims, having made sure that all have a hold, so the
                 // slowest decides.
                 Input::Watermarks { .. } => {

@@ -27,6 +27,8 @@ pub(super) enum Input {
     Watermarks { lane: usize, shuffle: usize },
     /// What the tasks of the first stage send each other.
     Forwarded(Channel),
+    /// The records that later stages have rejected.
+    ReturnedRejects,
 }
 
 impl Input {
@@ -36,13 +38,16 @@ impl Input {
             Self::Source { lane, .. }
             | Self::Events { lane, .. }
             | Self::Watermarks { lane, .. } => lane,
-            Self::Forwarded(_) => 0,
+            Self::Forwarded(_) | Self::ReturnedRejects => 0,
         }
     }
 
     /// Whether it has records or events, as opposed to word of progress.
     pub fn has_records(self) -> bool {
-        matches!(self, Self::Source { .. } | Self::Events { .. } | Self::Forwarded(Channel::Items))
+        !matches!(
+            self,
+            Self::Watermarks { .. } | Self::Forwarded(Channel::Reports | Channel::Summaries)
+        )
     }
 }
 

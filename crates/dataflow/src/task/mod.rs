@@ -30,6 +30,7 @@ mod meter;
 mod offset_reader;
 mod operator_chain;
 mod ranks;
+mod returned_rejects;
 mod room;
 mod sorter;
 mod sources;
@@ -204,6 +205,10 @@ impl Task {
         let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
         let aging = Aging::new(&wiring, binding, &lanes, number, &mut inputs);
 
+        let takes_rejects = index == 0 && lanes[0].graph.returned_rejects.is_some();
+        if let Some(tag) = wiring.job.returned_rejects().filter(|_| takes_rejects) {
+            inputs.add(tag, InputGroup::ReturnedRejects, Input::ReturnedRejects);
+        }
         separate_feeds(&mut inputs, binding, &lanes[0].graph);
 
         let receivers = ShuffleStores { binding, lanes: &lanes, mergers: &gatherers };
@@ -494,7 +499,7 @@ impl Task {
                 let graph = &self.lanes[lane].graph;
                 Some(&graph.shuffles[shuffle].received).filter(|it| !graph.is_frontier(it))
             }
-            Input::Events { .. } | Input::Forwarded(_) => None,
+            Input::Events { .. } | Input::Forwarded(_) | Input::ReturnedRejects => None,
         };
         let clocks =
             self.inputs.roles.iter().filter_map(|(&tag, role)| Some((clock(role.1)?, tag)));
@@ -542,6 +547,7 @@ impl Task {
                 format!("shuffle {shuffle} (tag {tag})")
             }
             Input::Forwarded(_) => format!("forwarded input (tag {tag})"),
+            Input::ReturnedRejects => format!("the rejects of later stages (tag {tag})"),
         }
     }
 

@@ -248,6 +248,7 @@ impl Task {
                     .receive(step, &slice.data)?;
                 offset += 1;
             }
+            Input::ReturnedRejects => offset += lane.receive_rejects(step, slice, start..end)?,
             Input::Forwarded(channel) => {
                 let forwarding = self.forwarding.as_mut().expect("made together");
                 offset +=

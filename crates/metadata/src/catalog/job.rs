@@ -253,6 +253,12 @@ impl Job {
         Tag::shared(self.plan.tasks[index as usize].home, self.first_space, index)
     }
 
+    /// The tag in which its first task gets the records that later steps have rejected. All its generations have the same.
+    pub fn returned_rejects(&self) -> Option<Tag> {
+        let anchor = *self.plan.streams.first()?.homes.first()?;
+        Some(Tag::shared(anchor, self.ticks().space(), 2 * crate::MAX_TASKS + 1))
+    }
+
     /// Its tasks, in order.
     pub fn tasks(&self) -> impl Iterator<Item = (TaskId, &TaskPlan)> {
         (0..).map(|index| TaskId { job: self.id, index }).zip(&self.plan.tasks)

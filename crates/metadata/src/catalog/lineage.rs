@@ -186,7 +186,11 @@ impl Catalog {
         let is_in = |spaces: Range<u32>| spaces.contains(&tag.space());
         let is_kept_by =
             |job: &Job| job.lineage.clock_space.is_some() && job.live_spaces().any(is_in);
-        let is_needed_by = |job: &Job| is_in(job.spaces()) || job.lineage.changelogs.contains(&tag);
+        let is_needed_by = |job: &Job| {
+            is_in(job.spaces())
+                || job.lineage.changelogs.contains(&tag)
+                || job.returned_rejects() == Some(tag)
+        };
         !tag.is_ticks()
             && self.stream_in(tag.space()).is_none()
             && !self.jobs.values().any(|job| is_needed_by(job))

@@ -67,6 +67,8 @@ impl Release {
     pub const FORWARDING: &str = "forwarding";
     /// The subject that a job has if it forwards events to state that could not have followed them.
     pub const IMMOVABLE_STATE: &str = "forwarding to state that cannot move";
+    /// The subject that a job has if later steps send [rejects](crate::Job::returned_rejects) back to its first task.
+    pub const RETURNED_REJECTS: &str = "returned rejects";
 
     /// The same, with what was recorded of `stored` when the cluster took that.
     pub fn recorded_as(self, stored: &Self) -> Self {

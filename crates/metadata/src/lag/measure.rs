@@ -12,7 +12,7 @@ use tagline_log::{
 };
 
 use super::{Input, Lag, Progress};
-use crate::{Access, Catalog, TaskId};
+use crate::{Access, Catalog, Job, TaskId};
 
 /// A tag's state on each home that it has had, oldest first.
 type Trail = Vec<(ShardId, TagInfo)>;
@@ -69,7 +69,7 @@ impl Ends {
             local.extend(job.partitions(task, Access::Read).chain([job.changelog(task.index)]));
             shared.extend(job.shuffles(task));
             let reads_streams = job.partitions(task, Access::Read).next().is_some();
-            shared.extend(reads_streams.then(|| job.forwarded(task.index)));
+            shared.extend(seldom_written(job, task).filter(|_| reads_streams));
         }
         let anchors = group(local.into_iter().map(|tag| (tag.anchor(), tag)));
         let trails = join_all(anchors.values().map(|tags| client.trace(tags)));
@@ -110,10 +110,11 @@ impl Ends {
             }
         }
         // Most shards forward nothing to a task, so it is measured without those that are silent.
-        let forwarded = job.forwarded(task.index);
-        for shard in catalog.data_shards() {
-            let last = self.shuffles.get(&(forwarded, shard)).and_then(|info| info.last);
-            lasts.extend(last.map(|last| (shard, forwarded, last)));
+        for tag in seldom_written(job, task) {
+            for shard in catalog.data_shards() {
+                let last = self.shuffles.get(&(tag, shard)).and_then(|info| info.last);
+                lasts.extend(last.map(|last| (shard, tag, last)));
+            }
         }
         let marker = last_marker(client, trail(changelog)?).await?;
         let marked = marker.map(|(mark, _)| mark.stamp).unwrap_or_default();
@@ -130,6 +131,12 @@ impl Ends {
         };
         Ok(Lag::judge(marker, &try_join_all(lasts.into_iter().map(search)).await?, now_ms))
     }
+}
+
+/// The tags in which a task of the first stage gets what other tasks forward or return to it.
+fn seldom_written(job: &Job, task: TaskId) -> impl Iterator<Item = Tag> {
+    let rejects = job.returned_rejects().filter(|_| task.index == 0);
+    [job.forwarded(task.index)].into_iter().chain(rejects)
 }
 
 /// A partition's last slice, unless all of it was trimmed before the task read any.

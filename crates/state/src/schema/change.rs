@@ -30,6 +30,15 @@ pub enum Change {
 }
 
 impl Change {
+    /// Whether each old value's bytes are also those of the same value in the new shape.
+    pub fn keeps_bytes(&self) -> bool {
+        match self {
+            Self::Keep(_) | Self::AddVariant => true,
+            Self::Add(..) | Self::Drop(_) | Self::Convert(..) => false,
+            Self::Parts(_, parts) => parts.iter().all(Self::keeps_bytes),
+        }
+    }
+
     /// Whether new values cannot be given the old shape.
     pub fn is_one_way(&self, conversions: &[Conversion]) -> bool {
         match self {

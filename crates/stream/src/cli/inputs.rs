@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use tagline_dataflow::{INPUT_PARAM, SCHEMA_PARAM};
-use tagline_metadata::{Catalog, REGISTRY_FORMAT};
+use tagline_metadata::{Catalog, REGISTRY_FORMAT, Release};
 
 use crate::{Definition, Params};
 
@@ -27,6 +27,9 @@ pub(super) fn pin_bare_types(
         bail!("the parameter {name} can be given only after `tagline upgrade finish`");
     }
     let Ok(graph) = definition.build(params) else { return Ok(()) };
+    if catalog.format() < REGISTRY_FORMAT && graph.shape().contains_key(Release::RETURNED_REJECTS) {
+        bail!("a job can call Job::reject only after `tagline upgrade finish`");
+    }
     let mut wanted = params.clone();
     for stream in graph.inlets.iter().map(|it| &it.stream) {
         let name = format!("{SCHEMA_PARAM}{stream}");

@@ -52,7 +52,7 @@ impl Task {
                 Input::Forwarded(Channel::Items) => {
                     parents(0).map(|it| old.job.forwarded(it)).collect()
                 }
-                Input::Source { .. } | Input::Forwarded(_) => Vec::new(),
+                Input::Source { .. } | Input::Forwarded(_) | Input::ReturnedRejects => Vec::new(),
             };
             found.extend(tags.into_iter().filter(|&tag| is_wanted(tag)).map(|tag| (tag, role)));
         }
@@ -66,6 +66,7 @@ impl Task {
         self.handover.phase == Phase::Draining
             && tag.is_shared()
             && tag.space() < self.wiring.job.first_space
+            && Some(tag) != self.wiring.job.returned_rejects()
     }
 
     /// Whether a slice is for [`Task::receive_for_handover`].

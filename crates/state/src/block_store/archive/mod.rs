@@ -22,6 +22,7 @@ use tagline_log::{ShardId, Stamp, Tag};
 use super::{BlockStore, Entry, fingerprint};
 use crate::SharedStore;
 use crate::encoding::Time;
+use crate::schema::codec::Form;
 use directory::Directory;
 use pages::Pages;
 use segment::{Address, Segment, entries_of, overlap};
@@ -31,15 +32,15 @@ pub use drain::Drained;
 pub(crate) use drain::drain;
 pub use writing::{ArchiveStep, Page};
 
-/// Gives the further expiries under which an entry's value is to be found. The archive then keeps no values.
-pub(crate) type OtherExpiries = fn(&[u8]) -> Vec<Time>;
+/// Gives the expiry and the value of each part that is to be archived in an entry's place, or none if that stays whole.
+pub(crate) type Splitter = Box<dyn Fn(Entry<'_>) -> Vec<(Time, Form, Vec<u8>)>>;
 
 pub(super) struct Archive {
     directory: Directory,
     pages: Pages,
     /// An entry is not archived until this and the store's lifetime have passed since it was written.
     indexed_for: Time,
-    other_expiries: Option<OtherExpiries>,
+    split: Option<Splitter>,
     /// Where new segments go. Without one, or while all pages are kept, none are made.
     tag: Option<Tag>,
     keeps_all_pages: bool,
@@ -94,7 +95,7 @@ impl BlockStore {
             directory: Directory::new(),
             pages: Pages::new(self.ring.memory.clone()),
             indexed_for,
-            other_expiries: None,
+            split: None,
             tag: None,
             keeps_all_pages: false,
             writing: Writing::default(),
@@ -102,8 +103,8 @@ impl BlockStore {
         archive.directory.stores()
     }
 
-    pub(crate) fn archive_under(&mut self, other_expiries: OtherExpiries) {
-        self.archive.iter_mut().for_each(|it| it.other_expiries = Some(other_expiries));
+    pub(crate) fn archive_in_parts(&mut self, split: Splitter) {
+        self.archive.as_mut().expect("it was given one").split = Some(split);
     }
 
     /// Has new segments go to this tag, which no other store may write.

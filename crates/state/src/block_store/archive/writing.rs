@@ -12,7 +12,7 @@ use super::super::entry::{Stored, entries};
 use super::super::{BlockStore, Entry};
 use super::Archive;
 use super::builder::{Builder, PAGE_BLOCKS};
-use crate::encoding::{Time, put};
+use crate::encoding::Time;
 
 /// The most blocks of one segment. That bounds how much is sorted in one step.
 const MAX_BLOCKS: usize = 32 << 10;
@@ -231,17 +231,12 @@ impl BlockStore {
                 return;
             }
             let fingerprint = self.fingerprint(entry.key);
-            let Some(other_expiries) = archive.other_expiries else {
-                return builder.add(fingerprint, entry);
-            };
-            let mut none = Vec::new();
-            let others = other_expiries(entry.value);
-            if !others.is_empty() {
-                put(&mut none, &Vec::<Time>::new());
+            let parts = archive.split.as_ref().map_or_else(Vec::new, |split| split(entry));
+            if parts.is_empty() {
+                builder.add(fingerprint, entry);
             }
-            let value = if others.is_empty() { entry.value } else { &none };
-            for expiry in others.into_iter().chain([entry.expiry]) {
-                builder.add(fingerprint, Entry { expiry, value, ..entry });
+            for &(expiry, form, ref value) in &parts {
+                builder.add(fingerprint, Entry { expiry, form, value, ..entry });
             }
         };
         // To look each key up would cost more than all the rest. An entry that was only written again does no harm.
