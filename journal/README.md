@@ -41,6 +41,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [forwarding](forwarding.md) | Tasks check each event's partition, and forward only the misplaced events. | With two client libraries, three quarters of valid clicks went unbilled. |
 | [expiring-by-age](expiring-by-age.md) | Each expiring entry stores when it was logged. | That adds one or two bytes to about 22. |
 | [cold-state](cold-state.md) | State that is held only for the grace moves to disk, behind Bloom filters. | An entry takes 3 bytes of memory instead of 31. |
+| [adjustments](adjustments.md) | Refunds go through the ledger, which sends bad ones back to the first task. Carried fields have types of their own. | Under faults and rescales, each bad adjustment has exactly one reject. |
 | [events-as-they-come](events-as-they-come.md) | Billing accepts long ids, any spelling of a number, and Kafka's usual framings. | A usual event takes 1.0% more instructions. |
 | [input-warnings](input-warnings.md) | Tasks report what they see in their input, and `status` warns. | One empty partition withheld all `spend` rows for 600 clicks, unnoticed. |
 | [tables](tables.md) | An event joins the table versions that precede it in the log. | The join equals a six-line model in every tested schedule. |

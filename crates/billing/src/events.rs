@@ -1,17 +1,18 @@
-//! The four kinds of input, and what makes one bad (rule 7).
+//! The four inputs that every billing job has, and what makes one bad (rule 7).
 
 use serde::{Deserialize, Serialize};
 pub use tagline_stream::Id;
 use tagline_stream::{Decoded, LogClocks, Message, Source, Time};
 
 use crate::json::{Field, fields, flat_fields};
+use crate::ledger::Entry;
 
 const MAX_PRICE: u64 = 1_000_000_000;
-const MAX_BUDGET: u64 = 1_000_000_000_000_000;
+pub const MAX_BUDGET: u64 = 1_000_000_000_000_000;
 const HOUR_MS: Time = 3_600_000;
 const TEN_YEARS_MS: u64 = 315_576_000_000;
 
-type Decoding<T> = Result<Decoded<T>, String>;
+pub type Decoding<T> = Result<Decoded<T>, String>;
 
 pub struct Bid {
     pub advertiser: Id,
@@ -133,31 +134,43 @@ impl Click {
 }
 
 impl Budget {
-    pub const FIELDS: [&'static str; 4] = ["advertiser", "budget", "ts", "heartbeat"];
+    pub const FIELDS: [&'static str; 5] = ["advertiser", "budget", "cancel", "ts", "heartbeat"];
 
-    pub fn source(stream: &str) -> Source<Self> {
+    pub fn source(stream: &str) -> Source<Entry> {
         Source::with_clocks(stream, |message, clocks| {
             Self::decode(fields(message, Self::FIELDS)?, message, clocks)
         })
     }
 
+    /// That of version 2, to which `cancel` is an unknown field.
+    pub fn source_without_cancel(stream: &str) -> Source<Entry> {
+        Source::with_clocks(stream, |message, clocks| {
+            let [advertiser, budget, cancel, ts, heartbeat] = fields(message, Self::FIELDS)?;
+            Self::decode([advertiser, budget, cancel.ignored(), ts, heartbeat], message, clocks)
+        })
+    }
+
     pub fn decode(
-        [advertiser, budget, ts, heartbeat]: [Field<'_>; 4],
+        [advertiser, budget, cancel, ts, heartbeat]: [Field<'_>; 5],
         message: &Message<'_>,
         _: LogClocks,
-    ) -> Decoding<Self> {
+    ) -> Decoding<Entry> {
         if heartbeat.is_true() {
             return Err("budgets takes no heartbeats".into());
         }
         timed(message, ts, heartbeat, || {
-            Ok(Self { advertiser: advertiser.id()?, budget: budget.number(MAX_BUDGET)? })
+            let advertiser = advertiser.id()?;
+            Ok(match cancel.flag()? {
+                true => Entry::CancelledBudget { advertiser },
+                false => Entry::Budget(Self { advertiser, budget: budget.number(MAX_BUDGET)? }),
+            })
         })
     }
 }
 
 /// A heartbeat, or else the event that `rest` makes of the other fields.
 #[inline(always)]
-fn timed<T>(
+pub fn timed<T>(
     message: &Message<'_>,
     ts: Field<'_>,
     heartbeat: Field<'_>,

@@ -1,68 +1,123 @@
 //! Reading topics that exist already: Avro and Protobuf, and fields under other names or inside others.
 
+use smallvec::{SmallVec, smallvec};
 use tagline_stream::schema::{Column, Decoder, MessagePath, Reading, Scratch};
-use tagline_stream::{Decoded, FlatObject, Job, JsonField, LogClocks, Message, Source};
+use tagline_stream::{FlatObject, Job, JsonField, LogClocks, Message, Source};
 
-use crate::json::{Field, fields, flat_fields, read_fields};
+use crate::events::Decoding;
+use crate::json::{Field, fields, read_fields};
 
-/// Makes an event of its fields. The last two are `ts` and `heartbeat`.
-pub type Decode<T, const N: usize> =
-    fn([Field<'_>; N], &Message<'_>, LogClocks) -> Result<Decoded<T>, String>;
+/// What a record has at each of some paths.
+type Values<'a> = SmallVec<[Option<JsonField<'a>>; 8]>;
 
-/// Extends `usual`, which reads JSON that has these names, with the other formats and the parameters `field.STREAM.NAME`.
-pub fn in_any_form<T: 'static, const N: usize>(
-    job: &mut Job,
-    (stream, usual): (&str, Source<T>),
+/// Where the fields of one input are.
+pub struct Mapping<const N: usize> {
+    /// Their usual names. The last two are `ts` and `heartbeat`.
     names: [&'static str; N],
-    decode: Decode<T, N>,
-) -> Source<T> {
-    let paths = names.map(|name| {
-        let parameter = format!("field.{stream}.{name}");
-        let path = job.param_if_given(&parameter, Path(name.into()));
-        path.inspect(|_| job.adjustable(&parameter)).map_or(name.into(), |it| it.0)
-    });
-    let columns: [Column; N] = std::array::from_fn(|at| {
-        let reading = if names[at] == "ts" { Reading::Milliseconds } else { Reading::Plain };
-        Column::at(&paths[at]).read_as(reading)
-    });
-    let source =
-        if paths == names { usual } else { renamed(stream, names, paths, &columns, decode) };
-    source.with_schema_fields(columns, move |values, message, clocks| {
-        if values[N - 2] == Some(JsonField::Whole(0)) {
-            return Err("ts is missing, or 0".into());
-        }
-        decode(read_fields(names, values), message, clocks)
-    })
+    /// The path of each, and then those of any carried fields.
+    paths: Vec<String>,
 }
 
-/// Reads JSON whose fields are at other paths.
-fn renamed<T: 'static, const N: usize>(
+impl<const N: usize> Mapping<N> {
+    /// Follows the parameters `field.INPUT.NAME`.
+    pub fn new(job: &mut Job, input: &str, names: [&'static str; N]) -> Self {
+        let paths = names.map(|name| {
+            let parameter = format!("field.{input}.{name}");
+            let path = job.param_if_given(&parameter, Path(name.into()));
+            path.inspect(|_| job.adjustable(&parameter)).map_or(name.into(), |it| it.0)
+        });
+        Self { names, paths: paths.into() }
+    }
+
+    /// Reads a stream in any format. `usual` gives a quicker source for JSON that has the usual names.
+    pub fn source<T: 'static>(
+        self,
+        (stream, usual): (&str, fn(&str) -> Source<T>),
+        decode: impl Fn([Field<'_>; N], &Message<'_>, LogClocks) -> Decoding<T> + Copy + 'static,
+    ) -> Source<T> {
+        let (names, usual) = (self.names, (self.paths == self.names).then(|| usual(stream)));
+        self.read(stream, usual, move |values, message, clocks| {
+            decode(read_fields(names, values), message, clocks)
+        })
+    }
+
+    /// The same for a decoder that also gets what a record has at some `more` paths.
+    pub fn source_with_more<T: 'static>(
+        mut self,
+        stream: &str,
+        more: Vec<String>,
+        decode: impl Fn(
+            ([Field<'_>; N], &[Option<JsonField<'_>>]),
+            &Message<'_>,
+            LogClocks,
+        ) -> Decoding<T>
+        + Clone
+        + 'static,
+    ) -> Source<T> {
+        let names = self.names;
+        self.paths.extend(more);
+        self.read(stream, None, move |values, message, clocks| {
+            decode((read_fields(names, values), &values[N..]), message, clocks)
+        })
+    }
+
+    fn read<T: 'static>(
+        self,
+        stream: &str,
+        json: Option<Source<T>>,
+        decode: impl Fn(&[Option<JsonField<'_>>], &Message<'_>, LogClocks) -> Decoding<T>
+        + Clone
+        + 'static,
+    ) -> Source<T> {
+        let columns = Vec::from_iter(self.paths.iter().enumerate().map(|(at, path)| {
+            Column::at(path).read_as(if at == N - 2 {
+                Reading::Milliseconds
+            } else {
+                Reading::Plain
+            })
+        }));
+        let json =
+            json.unwrap_or_else(|| json_source(stream, self.paths, &columns, decode.clone()));
+        json.with_schema_field_list(columns, move |values, message, clocks| {
+            if values[N - 2] == Some(JsonField::Whole(0)) {
+                return Err("ts is missing, or 0".into());
+            }
+            decode(values, message, clocks)
+        })
+    }
+}
+
+/// Reads JSON by the paths of its fields.
+fn json_source<T: 'static>(
     stream: &str,
-    names: [&'static str; N],
-    paths: [String; N],
+    paths: Vec<String>,
     columns: &[Column],
-    decode: Decode<T, N>,
+    decode: impl Fn(&[Option<JsonField<'_>>], &Message<'_>, LogClocks) -> Decoding<T> + Clone + 'static,
 ) -> Source<T> {
     let is_plain = |path: &String| path.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'_');
-    let is_flat = (0..N).all(|at| is_plain(&paths[at]) && !paths[..at].contains(&paths[at]));
+    let count = paths.len();
+    let is_flat = (0..count).all(|at| is_plain(&paths[at]) && !paths[..at].contains(&paths[at]));
     let projection =
         Decoder::json().project(&MessagePath::default(), columns).expect("JSON has one type");
-    let (flat_names, mut scratch) = (paths.clone(), Scratch::default());
+    let (names, decode_row, mut scratch) = (paths.clone(), decode.clone(), Scratch::default());
     let source = Source::with_clocks(stream, move |message, clocks| {
-        if let Some(text) = message.json_text().filter(|_| is_flat)
-            && let Some(values) = FlatObject::pick(text, flat_names.each_ref().map(String::as_str))
-        {
-            return decode(flat_fields(names, values), message, clocks);
-        }
         scratch.reset();
-        let mut values = [None; N];
-        if let Err(error) =
-            projection.read(message.json().unwrap_or_default(), &scratch, &mut values)
+        let mut values: Values<'_> = smallvec![None; count];
+        let is_read = message.json_text().filter(|_| is_flat).and_then(|text| {
+            let number_of = |name: &str| names.iter().position(|it| it == name);
+            FlatObject::for_each(text, &names, number_of, |at, value| {
+                values[at] = Some(value);
+                Some(())
+            })
+        });
+        if is_read.is_none()
+            && let Err(error) =
+                projection.read(message.json().unwrap_or_default(), &scratch, &mut values)
         {
             // The usual parser says better what is wrong with bad JSON.
-            return Err(fields(message, names).err().unwrap_or(error.to_string()));
+            return Err(fields(message, []).err().unwrap_or(error.to_string()));
         }
-        decode(read_fields(names, &values), message, clocks)
+        decode(&values, message, clocks)
     });
     if !is_flat {
         return source;
@@ -70,21 +125,15 @@ fn renamed<T: 'static, const N: usize>(
     source.with_numbered_columns(
         move |name| paths.iter().position(|it| it == name),
         move |found, message| {
-            let mut values = [None; N];
-            for (at, value) in found {
-                values[at] = Some(
-                    Some(value)
-                        .filter(|it| matches!(it, JsonField::Text(_) | JsonField::Whole(_)))?,
-                );
-            }
-            decode(read_fields(names, &values), message, LogClocks::without_jump(message.logged))
-                .ok()
+            let mut values: Values<'_> = smallvec![None; count];
+            found.for_each(|(at, value)| values[at] = Some(value));
+            decode_row(&values, message, LogClocks::without_jump(message.logged)).ok()
         },
     )
 }
 
 /// A field's name at each level, with dots between.
-struct Path(String);
+pub struct Path(String);
 
 impl std::str::FromStr for Path {
     type Err = &'static str;

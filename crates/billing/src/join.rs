@@ -1,18 +1,21 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
+mod explain;
+
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tagline_stream::{
     AgedTimers, Chores, Either, Expiring, Novelty, Once, Out, Packed, Process, Shortage, Side,
     State, Time, millis,
 };
 
+use crate::carry::Forwarded;
 use crate::events::{Click, Id, Impression};
 use crate::grace::Grace;
+use crate::held::{ChargeFlag, Held, pack};
 use crate::old_floors::OldFloors;
-use crate::outcomes::{Billable, Cause, Outcome, Reason, Unbilled};
+use crate::outcomes::{Billable, Cause, Match, Outcome, Reason, Unbilled};
 use crate::room::{RoomPolicy, WhenFull};
 use crate::version::Version;
 use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
@@ -22,13 +25,8 @@ const RELEASE_CLICKS: usize = 256;
 /// The floor of the charges when none has been forgotten. No `ts` is negative.
 const NONE_FORGOTTEN: Time = -1;
 
-/// An impression. Its `ts` is its expiry less the attribution that the job started with.
-#[derive(Serialize, Deserialize)]
-pub struct Held {
-    advertiser: Packed,
-    cpc: u64,
-    pub charged: bool,
-}
+/// The click that was charged to an impression, unless version 2 charged it.
+pub type ChargedBy = Option<Packed>;
 
 /// The job's parameters of these names.
 pub struct Limits {
@@ -49,9 +47,9 @@ pub struct Join<V: Version> {
     skew: Time,
     /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution. What is
     /// kept beyond the promised grace is archived, and only clicks look for it.
-    pub held: Expiring<Packed, Held>,
-    /// The id and the `ts` of each impression that was charged within the horizon. Version 2 lacks this.
-    pub charges: Option<Once<Packed>>,
+    pub held: Expiring<Packed, Held<V::Charged>>,
+    /// The id and the `ts` of each impression that was charged within the horizon, and its click. Version 2 lacks this.
+    pub charges: Option<Once<Packed, ChargedBy>>,
     pub old_floors: OldFloors,
     pub waiting: WaitingClicks<V>,
     /// One for each click that found no impression. These follow the watermark of `impressions` alone.
@@ -67,6 +65,7 @@ impl<V: Version> Join<V> {
         // An expiry must not saturate, since it stands for the impression's `ts` too.
         let [attribution, expiry_offset] = [limits.attribution, limits.initial_attribution]
             .map(|it| millis(it).min(Time::MAX / 2));
+        state.answers("impressions");
         let deadlines = state.timers_on("click deadlines", Side::Left);
         let mut held = state.expiring_once("impressions", limits.attribution);
         if V::REMEMBERS {
@@ -89,7 +88,8 @@ impl<V: Version> Join<V> {
             deadlines,
             releases: state.chores("unfinished releases"),
             room: limits.when_full.map(|it| RoomPolicy::new(it, limits.attribution, grace)),
-            charges: V::REMEMBERS.then(|| state.archived_once("charges").without_read_back()),
+            charges: V::REMEMBERS
+                .then(|| state.archived_once_with_notes("charges").without_read_back()),
         }
     }
 
@@ -103,7 +103,7 @@ impl<V: Version> Join<V> {
         if let Some(charges) = self.charges.as_mut().filter(|it| it.floor() < NONE_FORGOTTEN) {
             let latest = self.held.coming_floor();
             let unread = self.held.visit_after(latest, |key, held, expiry| {
-                if held.charged {
+                if held.is_charged() {
                     charges.insert(&key, expiry - offset, latest.saturating_sub(offset));
                 }
             });
@@ -111,8 +111,8 @@ impl<V: Version> Join<V> {
         }
     }
 
-    fn on_impression(&mut self, id: &Id, impression: Impression, out: &mut Out<'_, Outcome>) {
-        let (key, ts) = (pack(id), out.time());
+    fn on_impression(&mut self, id: &Id, impression: V::Impression, out: &mut Out<'_, Outcome>) {
+        let ((impression, carried), key, ts) = (impression.split(), pack(id), out.time());
         let expiry = self.expiry(ts);
         if let Some((first, its_expiry)) = self.held.get_held(&key) {
             // Rule 2: it may have been sent again with its click, which must still find it.
@@ -126,8 +126,7 @@ impl<V: Version> Join<V> {
             return self.waiting.note_impression(id, self.click_times(expiry), true);
         }
         let Impression { advertiser, cpc, steady, .. } = impression;
-        let mut held =
-            Held { advertiser: pack(&advertiser), cpc, charged: novelty == Novelty::Seen };
+        let mut held = Held::new(&advertiser, cpc, novelty == Novelty::Seen, carried);
         if self.waiting.has_any(id) {
             self.match_waiting(id, &mut held, expiry, steady, out);
         }
@@ -177,26 +176,31 @@ impl<V: Version> Join<V> {
     pub fn match_waiting(
         &mut self,
         id: &Id,
-        held: &mut Held,
+        held: &mut Held<V::Charged>,
         expiry: Time,
         logged: Time,
         out: &mut Out<'_, Outcome>,
     ) {
         let (times, overdue) = (self.click_times(expiry), self.overdue());
-        if held.charged {
+        if held.is_charged() {
             self.waiting.mark_duplicates(id, times.clone(), overdue);
             self.release_and_rearm(id, out);
         } else if let Some(click) = self.waiting.charge_first(id, times.clone(), overdue) {
-            self.remember_charge(&pack(id), expiry, logged);
+            self.remember_charge(&pack(id), (expiry, Some(&click.click_id)), logged);
             charge(id, held, click, out);
             self.release_and_rearm(id, out);
         }
         self.waiting.note_impression(id, times, false);
     }
 
-    pub fn remember_charge(&mut self, key: &Packed, expiry: Time, logged: Time) {
+    pub fn remember_charge(
+        &mut self,
+        key: &Packed,
+        (expiry, click_id): (Time, Option<&Id>),
+        logged: Time,
+    ) {
         if let Some(charges) = &mut self.charges {
-            charges.insert(key, expiry - self.expiry_offset, logged);
+            charges.insert_noted(key, (expiry - self.expiry_offset, click_id.map(pack)), logged);
         }
     }
 
@@ -224,9 +228,9 @@ impl<V: Version> Join<V> {
         let found = self.held.get_held(&key).or_else(|| self.find_archived(&key, ts));
         let is_found = found.is_some();
         match found.filter(|&(_, expiry)| self.click_times(expiry).contains(&ts)) {
-            Some((held, _)) if held.charged => click.reason = Some(Reason::Duplicate),
+            Some((held, _)) if held.is_charged() => click.reason = Some(Reason::Duplicate),
             Some((mut held, expiry)) => {
-                self.remember_charge(&key, expiry, logged);
+                self.remember_charge(&key, (expiry, Some(&click.click_id)), logged);
                 charge(id, &mut held, click, out);
                 return self.held.insert_capped(&key, &held, expiry, Time::MIN);
             }
@@ -240,20 +244,26 @@ impl<V: Version> Join<V> {
     }
 
     /// The archived impression that matches a click with this `ts`, if there is one.
-    fn find_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held, Time)> {
+    fn find_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held<V::Charged>, Time)> {
         let (mut held, expiry) = self.first_archived(key, ts)?;
         // Rule 1: a repeat with another `ts` may have been charged since this was archived.
         let (its_ts, tolerance) = (expiry - self.expiry_offset, self.tolerance());
-        let is_seen = |it: &mut Once<_>| it.check_within(key, its_ts, tolerance) == Novelty::Seen;
-        held.charged = held.charged || self.charges.as_mut().is_some_and(is_seen);
+        let is_seen =
+            |it: &mut Once<_, _>| it.check_within(key, its_ts, tolerance) == Novelty::Seen;
+        if !held.is_charged() && self.charges.as_mut().is_some_and(is_seen) {
+            held.charge();
+        }
         Some((held, expiry))
     }
 
     /// The first of those, which counts as charged if any is. One that is charged late is archived a second time.
-    fn first_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held, Time)> {
+    fn first_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held<V::Charged>, Time)> {
         let mut all = self.held.get_archived(key, self.matching_expiries(ts)).into_iter();
-        let (first, expiry) = all.next()?;
-        Some((Held { charged: first.charged || all.any(|it| it.0.charged), ..first }, expiry))
+        let (mut first, expiry) = all.next()?;
+        if all.any(|it| it.0.is_charged()) {
+            first.charge();
+        }
+        Some((first, expiry))
     }
 
     /// Rule 1: the expiries of the impressions that match a click with this `ts`.
@@ -265,7 +275,8 @@ impl<V: Version> Join<V> {
     fn prefetch_old_click(&mut self, key: &Packed, ts: Time) {
         if self.held.get_held(key).is_none()
             && self.held.prefetch_archived(key, self.matching_expiries(ts))
-            && let Some((Held { charged: false, .. }, expiry)) = self.first_archived(key, ts)
+            && let Some((held, expiry)) = self.first_archived(key, ts)
+            && !held.is_charged()
         {
             self.prefetch_charge(key, expiry - self.expiry_offset);
         }
@@ -340,23 +351,16 @@ impl<V: Version> Join<V> {
     }
 }
 
-pub fn pack(id: &Id) -> Packed {
-    Packed::new(id).expect("an id has 1 to 512 bytes")
-}
-
-fn charge(id: &Id, held: &mut Held, click: Waiting, out: &mut Out<'_, Outcome>) {
-    held.charged = true;
-    let (advertiser, amount) = (held.advertiser.text(), held.cpc);
+fn charge<C: ChargeFlag>(id: &Id, held: &mut Held<C>, click: Waiting, out: &mut Out<'_, Outcome>) {
+    let (advertiser, amount, carried) = (held.advertiser.text(), held.cpc, held.charge());
     let Waiting { click_id, ts, .. } = click;
-    out.emit_at(
-        ts,
-        Either::Left(Billable { click_id, impression_id: id.clone(), advertiser, amount, ts }),
-    );
+    let billable = Billable { click_id, impression_id: id.clone(), advertiser, amount, ts };
+    out.emit_at(ts, Either::Left(Match { billable, carried }));
 }
 
 impl<V: Version> Process for Join<V> {
     type Key = Id;
-    type In = Either<Impression, Click>;
+    type In = Either<V::Impression, Click>;
     type Out = Outcome;
 
     fn on_event(&mut self, id: &Id, event: Self::In, out: &mut Out<'_, Outcome>) {
@@ -379,7 +383,7 @@ impl<V: Version> Process for Join<V> {
                     ts <= latest_repeat || !are_clicks_here || self.waiting.has_any(id)
                 }
                 Either::Right(_) => {
-                    is_here && self.held.get_held(&key).is_some_and(|it| !it.0.charged)
+                    is_here && self.held.get_held(&key).is_some_and(|it| !it.0.is_charged())
                 }
             });
         }
@@ -400,6 +404,14 @@ impl<V: Version> Process for Join<V> {
 
     fn prefetch_timer(&mut self, id: &Id) {
         self.waiting.prefetch(id);
+    }
+
+    fn prefetch_answer(&mut self, id: &Id) {
+        self.prefetch_explanation(id);
+    }
+
+    fn answer(&mut self, id: &Id) -> Option<String> {
+        self.explain(id)
     }
 
     fn on_timer(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {

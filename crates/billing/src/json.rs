@@ -62,7 +62,7 @@ pub fn flat_fields<'a, const N: usize>(
 #[inline(always)]
 pub fn read_fields<'a, const N: usize>(
     names: [&'static str; N],
-    values: &[Option<JsonField<'a>>; N],
+    values: &[Option<JsonField<'a>>],
 ) -> [Field<'a>; N] {
     let value = |field| match field {
         JsonField::Text(text) => Value::Flat(Plain(text)),
@@ -111,18 +111,53 @@ impl<'a> Field<'a> {
         matches!(self.value, Some(Value::Json("true")))
     }
 
+    /// A field that may be `true`, and is otherwise `false`, null or missing.
+    pub fn flag(self) -> Result<bool, String> {
+        match self.value {
+            None | Some(Value::Json("null" | "false")) => Ok(false),
+            Some(Value::Json("true")) => Ok(true),
+            Some(_) => Err(self.error("is neither true nor false")),
+        }
+    }
+
+    /// The same field, as if the object lacked it.
+    pub fn ignored(self) -> Self {
+        Self { value: None, ..self }
+    }
+
+    /// The field, unless it is missing, null or an empty string, which is how Protobuf leaves one out.
+    pub fn if_given(self) -> Option<Self> {
+        let is_absent =
+            matches!(self.value?, Value::Flat(Plain("")) | Value::Json("null" | "\"\""));
+        (!is_absent).then_some(self)
+    }
+
+    /// A whole number from `-max` to `max`.
+    pub fn signed_number(self, max: u64) -> Result<i64, String> {
+        let quoted = if let Value::Json(text) = self.required()? { string(text) } else { None };
+        let value = quoted.as_deref().map_or(self.required()?, |text| Value::Flat(Plain(text)));
+        let magnitude = match value {
+            Value::Flat(Plain(text)) => text.strip_prefix('-').map(|it| Value::Flat(Plain(it))),
+            Value::Json(text) => text.strip_prefix('-').map(Value::Json),
+            Value::Flat(Whole(_)) => None,
+        };
+        let Some(magnitude) = magnitude else { return Ok(self.number(max)? as i64) };
+        let magnitude = Field { value: Some(magnitude), name: self.name };
+        Ok(-(magnitude.unusual_number(max, "is below -")? as i64))
+    }
+
     /// A whole number from 0 to `max`.
     #[inline(always)]
     pub fn number(self, max: u64) -> Result<u64, String> {
         match self.value {
             Some(Value::Flat(Whole(number))) if number <= max => Ok(number),
-            _ => self.unusual_number(max),
+            _ => self.unusual_number(max, "is over "),
         }
     }
 
     /// A string may have only digits, since in some countries `"1.000"` is a thousand.
     #[cold]
-    fn unusual_number(self, max: u64) -> Result<u64, String> {
+    fn unusual_number(self, max: u64, too_large: &str) -> Result<u64, String> {
         let number = match self.required()? {
             Value::Flat(Whole(number)) => Ok(number),
             Value::Json(text) if matches!(text.as_bytes()[0], b'-' | b'0'..=b'9') => {
@@ -137,7 +172,7 @@ impl<'a> Field<'a> {
         };
         match number {
             Ok(number) if number <= max => Ok(number),
-            Ok(_) | Err(NotWhole::TooLarge) => Err(self.error(format_args!("is over {max}"))),
+            Ok(_) | Err(NotWhole::TooLarge) => Err(self.error(format_args!("{too_large}{max}"))),
             Err(NotWhole::Negative) => Err(self.error("is negative")),
             Err(NotWhole::Fractional) => Err(self.error("is not a whole number")),
         }
@@ -150,7 +185,7 @@ impl<'a> Field<'a> {
             Some(Value::Flat(Plain(text))) if (1..=MAX_ID_BYTES).contains(&text.len()) => {
                 Ok(Id::new(text))
             }
-            _ => self.unusual_id(),
+            _ => self.text(MAX_ID_BYTES),
         }
     }
 
@@ -159,12 +194,13 @@ impl<'a> Field<'a> {
     pub fn check_id(self) -> Result<(), String> {
         match self.value {
             Some(Value::Flat(Plain(text))) if (1..=MAX_ID_BYTES).contains(&text.len()) => Ok(()),
-            _ => self.unusual_id().map(drop),
+            _ => self.text(MAX_ID_BYTES).map(drop),
         }
     }
 
+    /// The same for a string of up to so many bytes.
     #[cold]
-    fn unusual_id(self) -> Result<Id, String> {
+    pub fn text(self, max_bytes: usize) -> Result<Id, String> {
         let id = match self.required()? {
             Value::Flat(Plain(text)) => Id::new(text),
             Value::Flat(Whole(number)) => Id::new(itoa::Buffer::new().format(number)),
@@ -178,8 +214,8 @@ impl<'a> Field<'a> {
         };
         match id.len() {
             0 => Err(self.error("is empty")),
-            1..=MAX_ID_BYTES => Ok(id),
-            bytes => Err(self.error(format_args!("has {bytes} bytes, over {MAX_ID_BYTES}"))),
+            bytes if bytes <= max_bytes => Ok(id),
+            bytes => Err(self.error(format_args!("has {bytes} bytes, over {max_bytes}"))),
         }
     }
 

@@ -1,36 +1,81 @@
-//! Rules 3 and 4: an advertiser's running total, and the cutoff that a budget arms.
+//! Rules 3, 4 and 9: an advertiser's running total, its adjustments, and the cutoff that a budget arms.
+
+use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Either, Out, Time};
+use tagline_stream::schema::OutputFormat;
+use tagline_stream::{Either, Out, Process, Reject, RejectedRecord, State, Table, Time};
 
+use crate::adjustments::Adjustment;
+use crate::carry::{Carried, Carry, Fields};
 use crate::events::{Budget, Id};
-use crate::outcomes::Billable;
+use crate::outcomes::{Billable, Match};
+use crate::version::Version;
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     Click(Billable),
     Budget(Budget),
+    ClickWithFields(Box<Match>),
+    CancelledBudget { advertiser: Id },
+    Adjustment(Box<Adjustment>),
 }
 
 impl Entry {
-    pub fn advertiser(&self) -> Id {
+    #[inline]
+    pub fn of_click(click: Match) -> Self {
+        match click.carried.is_empty() {
+            true => Self::Click(click.billable),
+            false => Self::ClickWithFields(click.into()),
+        }
+    }
+
+    #[inline]
+    pub fn advertiser(&self) -> &Id {
         match self {
-            Self::Click(Billable { advertiser, .. }) | Self::Budget(Budget { advertiser, .. }) => {
-                advertiser.clone()
-            }
+            Self::Click(Billable { advertiser, .. })
+            | Self::Budget(Budget { advertiser, .. })
+            | Self::CancelledBudget { advertiser } => advertiser,
+            Self::ClickWithFields(click) => &click.billable.advertiser,
+            Self::Adjustment(adjustment) => &adjustment.advertiser,
         }
     }
 }
 
+/// A row of `charges`.
 #[derive(Serialize)]
-pub struct Charge {
-    click_id: Id,
-    impression_id: Id,
-    pub advertiser: Id,
-    amount: u64,
-    seq: u64,
-    total: u128,
-    ts: Time,
+#[serde(untagged)]
+pub enum Row {
+    Charge {
+        click_id: Id,
+        impression_id: Id,
+        advertiser: Id,
+        amount: u64,
+        seq: u64,
+        total: u128,
+        ts: Time,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        fields: Option<Box<Fields>>,
+    },
+    Adjustment {
+        adjustment_id: Id,
+        advertiser: Id,
+        amount: i64,
+        seq: u64,
+        total: u128,
+        ts: Time,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        click_id: Option<Id>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        note: Option<String>,
+    },
+}
+
+impl Row {
+    pub fn advertiser(&self) -> Id {
+        let (Self::Charge { advertiser, .. } | Self::Adjustment { advertiser, .. }) = self;
+        advertiser.clone()
+    }
 }
 
 #[derive(Serialize)]
@@ -42,31 +87,147 @@ pub struct Cutoff {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Account {
+struct Account {
     seq: u64,
-    /// Wide enough for `u64::MAX` charges of the highest amount.
+    /// Wide enough for `u64::MAX` rows of the highest amount.
     total: u128,
     /// The budget of the cutoff that is armed.
     armed: Option<u64>,
 }
 
+/// The adjustments that have been applied.
+struct Adjustments {
+    stream: String,
+    /// The amount of each, for good, by its advertiser and its id.
+    amounts: Table<(Id, Id), i64>,
+}
+
+pub struct Ledger<V> {
+    accounts: Table<Id, Account>,
+    adjustments: Option<Adjustments>,
+    carry: Carry,
+    format: OutputFormat,
+    version: PhantomData<V>,
+}
+
+type Output = Either<Row, Either<Cutoff, RejectedRecord>>;
+
+impl<V> Ledger<V> {
+    /// `adjustments` is the name of their stream, if the job has one.
+    pub fn new(
+        state: &mut State<Id>,
+        adjustments: Option<String>,
+        carry: Carry,
+        format: OutputFormat,
+    ) -> Self {
+        state.divide_by_key();
+        let accounts = state.table("accounts").on_demand();
+        let adjustments = adjustments.map(|stream| {
+            let amounts = state.table("adjustments").seldom_read();
+            state.divide_by("adjustments", |(advertiser, _): (Id, Id)| advertiser);
+            Adjustments { stream, amounts }
+        });
+        Self { accounts, adjustments, carry, format, version: PhantomData }
+    }
+}
+
 impl Account {
-    /// One call is one step of the task, so a cutoff is committed with the charge that crossed it.
-    pub fn post(&mut self, entry: Entry, out: &mut Out<'_, Either<Charge, Cutoff>>) {
-        let advertiser = entry.advertiser();
-        match entry {
-            Entry::Click(Billable { click_id, impression_id, amount, ts, .. }) => {
-                let (seq, total) = (self.seq + 1, self.total + u128::from(amount));
-                (self.seq, self.total) = (seq, total);
-                let advertiser = advertiser.clone();
-                let charge = Charge { click_id, impression_id, advertiser, amount, seq, total, ts };
-                out.emit(Either::Left(charge));
+    #[inline]
+    fn charge(&mut self, click: Billable, fields: Option<Box<Fields>>) -> Row {
+        let Billable { click_id, impression_id, advertiser, amount, ts } = click;
+        let (seq, total) = (self.seq + 1, self.total + u128::from(amount));
+        (self.seq, self.total) = (seq, total);
+        Row::Charge { click_id, impression_id, advertiser, amount, seq, total, ts, fields }
+    }
+
+    /// The caller has made sure that the total does not go below zero.
+    fn adjust(&mut self, adjustment: Adjustment) -> Row {
+        let Adjustment { adjustment_id, advertiser, amount, click_id, note, ts, .. } = adjustment;
+        let (seq, total) = (self.seq + 1, self.total.strict_add_signed(amount.into()));
+        (self.seq, self.total) = (seq, total);
+        let note = note.map(|it| it.to_string());
+        Row::Adjustment { adjustment_id, advertiser, amount, seq, total, ts, click_id, note }
+    }
+}
+
+impl Adjustments {
+    /// Notes an adjustment that is to be applied to this total, and gives it back. Any other changes nothing.
+    fn admit(
+        &mut self,
+        adjustment: Box<Adjustment>,
+        total: u128,
+        out: &mut Out<'_, Output>,
+    ) -> Option<Box<Adjustment>> {
+        let (key, amount) = (adjustment.key(), adjustment.amount);
+        let error = match self.amounts.get(&key).map(|it| *it) {
+            Some(applied) if applied == amount => return None,
+            Some(applied) => format!("adjustment_id was used before, with the amount {applied}"),
+            None if total.checked_add_signed(amount.into()).is_none() => {
+                format!("amount would take the total of {total} below zero")
             }
-            Entry::Budget(Budget { budget, .. }) => self.armed = Some(budget),
+            None => {
+                self.amounts.insert(&key, amount);
+                return Some(adjustment);
+            }
+        };
+        let Adjustment { partition, offset, contents, .. } = *adjustment;
+        let reject = Reject { stream: self.stream.clone(), partition, offset, error };
+        out.emit(Either::Right(Either::Right((reject, contents))));
+        None
+    }
+}
+
+impl Adjustment {
+    fn key(&self) -> (Id, Id) {
+        (self.advertiser.clone(), self.adjustment_id.clone())
+    }
+}
+
+impl<V: Version> Process for Ledger<V> {
+    type Key = Id;
+    type In = V::LedgerEntry;
+    type Out = Output;
+
+    /// One call is one step of the task, so a cutoff is committed with the row that crossed it.
+    fn on_event(&mut self, advertiser: &Id, entry: Self::In, out: &mut Out<'_, Output>) {
+        let Self { accounts, adjustments, carry, format, .. } = self;
+        let fields = |carried: Carried| {
+            let fields = || Fields { carry: carry.clone(), carried, format: *format }.into();
+            (!carry.is_empty()).then(fields)
+        };
+        let entry = match entry.into() {
+            Entry::Adjustment(adjustment) => {
+                let total = accounts.get(advertiser).map_or(0, |it| it.total);
+                let adjustments = adjustments.as_mut().expect("this task has yet to be upgraded");
+                let Some(adjustment) = adjustments.admit(adjustment, total, out) else { return };
+                Entry::Adjustment(adjustment)
+            }
+            other => other,
+        };
+        let mut account = accounts.entry(advertiser);
+        match entry {
+            Entry::Click(click) => {
+                out.emit(Either::Left(account.charge(click, fields(Carried::default()))));
+            }
+            Entry::ClickWithFields(click) => {
+                out.emit(Either::Left(account.charge(click.billable, fields(click.carried))));
+            }
+            Entry::Adjustment(adjustment) => out.emit(Either::Left(account.adjust(*adjustment))),
+            Entry::Budget(Budget { budget, .. }) => account.armed = Some(budget),
+            Entry::CancelledBudget { .. } => account.armed = None,
         }
-        let Self { seq, total, .. } = *self;
-        if let Some(budget) = self.armed.take_if(|budget| total >= u128::from(*budget)) {
-            out.emit(Either::Right(Cutoff { advertiser, budget, seq, total }));
+        let Account { seq, total, .. } = *account;
+        if let Some(budget) = account.armed.take_if(|budget| total >= u128::from(*budget)) {
+            let advertiser = advertiser.clone();
+            out.emit(Either::Right(Either::Left(Cutoff { advertiser, budget, seq, total })));
+        }
+    }
+
+    fn prefetch(&mut self, advertiser: &Id, entry: &Self::In) {
+        self.accounts.prefetch(advertiser);
+        if let Some((adjustments, adjustment)) = self.adjustments.as_mut().zip(V::adjustment(entry))
+        {
+            adjustments.amounts.prefetch(&adjustment.key());
         }
     }
 }

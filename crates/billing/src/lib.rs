@@ -4,13 +4,17 @@
 //! ```text
 //! impressions ─┬─► join ─┬───────────────────────► unbilled
 //! clicks ──────│───┘     ├─► ═══► ledger ────────► charges, cutoffs
-//! budgets ─────│─────────│─► ═══►─┘
+//! budgets ─────│─────────│─► ═══►─┤
+//! adjustments ─│─────────│─► ═══►─┘
 //! bids ────────┴─────────┴─► count ═══► sum ─────► spend            ═══► a shuffle by advertiser
 //! ```
 
+mod adjustments;
+mod carry;
 mod click_queues;
 mod events;
 mod grace;
+mod held;
 mod inputs;
 mod join;
 mod json;
@@ -19,21 +23,29 @@ mod moving;
 mod old_floors;
 mod outcomes;
 mod outputs;
+mod rejects;
 mod room;
 mod spend;
 mod version;
 mod waiting_clicks;
 
+use std::fmt::Display;
+use std::str::FromStr;
 use std::time::Duration;
 
 use tagline_stream::schema::OutputFormat;
 use tagline_stream::{Definition, Job, Partitioner, Priority, Source, Stream};
 
-use events::{Bid, Budget, BulkEvent, Click, Impression};
+use adjustments::Adjustment;
+use carry::{Carried, Carry, CarryingImpression, Forwarded};
+use events::{Bid, Budget, BulkEvent, Click};
 use grace::{DAY, Grace, HOUR};
+use held::{ChargeFlag, Charged};
+use inputs::Mapping;
 use join::{Join, Limits};
-use ledger::{Account, Charge, Cutoff, Entry};
+use ledger::{Cutoff, Entry, Ledger};
 use outcomes::Unbilled;
+use rejects::RejectWithValues;
 use room::WhenFull;
 use spend::{Activity, Counts, Spend};
 use version::{Version, Version2, Version3};
@@ -60,7 +72,10 @@ pub fn billing_3_with<T: 'static>(
     job: &mut Job,
     derive: impl Fn(&Billable) -> T + 'static,
 ) -> Stream<T> {
-    define::<Version3, T>(job, derive)
+    match job.param_if_given("carry", Carry::default()) {
+        Some(_) => define::<Version3<CarryingImpression>, T>(job, derive),
+        None => define::<Version3, T>(job, derive),
+    }
 }
 
 /// The same with the rules of version 2, which remembers no charges. A program that was built on this keeps its
@@ -72,18 +87,40 @@ pub fn billing_with<T: 'static>(
     define::<Version2, T>(job, derive)
 }
 
-/// Version 2 reads only JSON with the usual names.
-fn source<V: Version, T: 'static, const N: usize>(
+/// An adjustable parameter that version 2 lacks, and that changes nothing unless it is given.
+fn option<V: Version, T: FromStr<Err: Display> + Display + Default>(
     job: &mut Job,
-    stream: &str,
-    usual: fn(&str) -> Source<T>,
-    names: [&'static str; N],
-    decode: inputs::Decode<T, N>,
-) -> Source<T> {
-    match V::REMEMBERS {
-        true => inputs::in_any_form(job, (stream, usual(stream)), names, decode),
-        false => usual(stream),
+    name: &str,
+) -> T {
+    let value = V::REMEMBERS.then(|| job.param_if_given(name, T::default())).flatten();
+    value.inspect(|_| job.adjustable(name)).unwrap_or_default()
+}
+
+/// The sources of bids, impressions, clicks and budgets. Version 2 reads only JSON with the usual names.
+fn sources<V: Version>(
+    job: &mut Job,
+    carry: &Carry,
+) -> (Source<Bid>, Source<V::Impression>, Source<Click>, Source<Entry>) {
+    let impressions = V::impressions(job, carry);
+    if !V::REMEMBERS {
+        let budgets = Budget::source_without_cancel("budgets");
+        return (Bid::source("bids"), impressions, Click::source("clicks"), budgets);
     }
+    (
+        Mapping::new(job, "bids", Bid::FIELDS).source(("bids", Bid::source), Bid::decode),
+        impressions,
+        Mapping::new(job, "clicks", Click::FIELDS).source(("clicks", Click::source), Click::decode),
+        Mapping::new(job, "budgets", Budget::FIELDS)
+            .source(("budgets", Budget::source), Budget::decode),
+    )
+}
+
+/// The name of the stream of adjustments, and those, if the job has any.
+fn read_adjustments<V: Version>(job: &mut Job) -> Option<(String, Stream<Entry>)> {
+    let name = Some(option::<V, String>(job, "adjustments")).filter(|it| !it.is_empty())?;
+    let mapping = Mapping::new(job, "adjustments", Adjustment::FIELDS);
+    let stream = job.read(mapping.source((&name, Adjustment::source), Adjustment::decode));
+    Some((job.param_if_given(&format!("input.{name}"), String::new()).unwrap_or(name), stream))
 }
 
 fn define<V: Version, T: 'static>(
@@ -112,37 +149,37 @@ fn define<V: Version, T: 'static>(
         job.adjustable("horizon");
         when_full = Some(job.param("when-full", WhenFull::Refuse));
         job.adjustable("when-full");
+        job.convert_one_way(|is_charged: bool| Charged::new(is_charged, Carried::default()));
     }
-    let format =
-        V::REMEMBERS.then(|| job.param_if_given("output-format", OutputFormat::Json)).flatten();
-    let format = format.inspect(|_| job.adjustable("output-format")).unwrap_or_default();
+    let format = option::<V, OutputFormat>(job, "output-format");
+    let carry = option::<V, Carry>(job, "carry");
     job.name_stages(["join", "ledger"]);
     DROPPED_STATES.into_iter().for_each(|name| job.drop_state(name));
 
     // Rules 6 and 7: event time, and bad input. No charge waits after a jump of the clocks.
-    let bids = source::<V, _, _>(job, "bids", Bid::source, Bid::FIELDS, Bid::decode);
+    let (bids, impressions, clicks, budgets) = sources::<V>(job, &carry);
     let bids = job.read(bids.lateness(lateness).steady_until_believed());
     // Nobody waits for an impression, but its click will need it soon.
-    let impressions = source::<V, _, _>(
-        job,
-        "impressions",
-        Impression::source,
-        Impression::FIELDS,
-        Impression::decode,
-    )
-    .priority(Priority::Normal);
+    let impressions = impressions.priority(Priority::Normal);
     let impressions = job.read(impressions.lateness(lateness).steady_until_believed());
-    let clicks = source::<V, _, _>(job, "clicks", Click::source, Click::FIELDS, Click::decode);
     let clicks = job.read(clicks.lateness(lateness).steady_until_believed());
-    let budgets = source::<V, _, _>(job, "budgets", Budget::source, Budget::FIELDS, Budget::decode);
     let budgets = job.read(budgets);
-    job.rejects().write(outputs::REJECTS.sink(format));
+    let (adjustments_name, adjustments) = read_adjustments::<V>(job).unzip();
+    let has_adjustments = adjustments.is_some();
+    let orders = adjustments.into_iter().fold(budgets, Stream::merge).map(V::LedgerEntry::from);
+    match option::<V, bool>(job, "reject-values") {
+        true => job
+            .rejects_with_contents()
+            .map(RejectWithValues::new)
+            .write(outputs::REJECTS_WITH_VALUES.sink(format)),
+        false => job.rejects().write(outputs::REJECTS.sink(format)),
+    }
 
     // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.
     let limits = Limits { attribution, initial_attribution, grace, skew, when_full };
     let (impressions, shown) = impressions.branch(Activity::of_impression);
-    let (billable, unbilled) = impressions
-        .key_by(|impression| impression.impression_id.clone())
+    let (matches, unbilled) = impressions
+        .key_by(|impression| impression.impression_id().clone())
         .partitioned_by(partitioner)
         .connect(clicks.key_by(|click| click.impression_id.clone()).partitioned_by(partitioner))
         .process_movable(|state| Join::<V>::new(state, limits))
@@ -150,17 +187,21 @@ fn define<V: Version, T: 'static>(
     unbilled
         .write(outputs::UNBILLED.sink(format).keyed_by(|it: &Unbilled| it.impression_id.clone()));
 
-    // Rules 3 and 4: the ledger, and cutoffs. It waits for no shard but the one that has news.
-    let (billable, charged) = billable.branch(Activity::of_charge);
-    let (billable, derived) = billable.branch(derive);
-    let (charges, cutoffs) = billable
-        .map(Entry::Click)
-        .merge(budgets.map(Entry::Budget))
-        .key_by(Entry::advertiser)
+    // Rules 3, 4 and 9: the ledger, cutoffs and adjustments. It waits for no shard but the one that has news.
+    let (matches, charged) = matches.branch(|it| Activity::of_charge(&it.billable));
+    let (matches, derived) = matches.branch(move |it| derive(&it.billable));
+    let (charges, rest) = matches
+        .map(|it| V::LedgerEntry::from(Entry::of_click(it)))
+        .merge(orders)
+        .key_by(|entry| V::advertiser(entry).clone())
         .ahead()
-        .scan("accounts", Account::post)
+        .process(|state| Ledger::<V>::new(state, adjustments_name, carry.clone(), format))
         .split();
-    charges.write(outputs::CHARGES.sink(format).keyed_by(|it: &Charge| it.advertiser.clone()));
+    let (cutoffs, refused) = rest.split();
+    if has_adjustments {
+        job.reject(refused);
+    }
+    charges.write(outputs::charges(format, !carry.is_empty(), has_adjustments));
     cutoffs.write(outputs::CUTOFFS.sink(format).keyed_by(|it: &Cutoff| it.advertiser.clone()));
 
     // Rule 5: windows.

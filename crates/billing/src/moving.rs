@@ -5,17 +5,18 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{Archived, Drained, Keys, Movable, Once, Out, Packed, Placement, Time};
 
 use crate::events::Id;
-use crate::join::{Held, Join, pack};
+use crate::held::{Held, pack};
+use crate::join::{ChargedBy, Join};
 use crate::outcomes::{Outcome, Reason};
 use crate::version::Version;
 use crate::waiting_clicks::Waiting;
 
 /// A piece of the join's state, on its way to another partition.
 #[derive(Serialize, Deserialize)]
-pub enum Entry {
+pub enum Entry<C> {
     Impression {
         key: Packed,
-        held: Held,
+        held: Held<C>,
         expiry: Time,
     },
     Click {
@@ -27,22 +28,22 @@ pub enum Entry {
         partition: u32,
         floor: Time,
     },
-    /// The `ts` of each impression with this id whose charge is remembered.
+    /// The `ts` of each impression with this id whose charge is remembered, and its click.
     Charges {
         id: Id,
-        times: Vec<Time>,
+        times: Vec<(Time, ChargedBy)>,
     },
     /// A partition's floors of impressions and of charges. Every partition goes on from the greatest of each.
     Floors {
         dropped: Time,
         forgotten: Time,
     },
-    ArchivedImpression(Archived<Packed, Held>),
-    ArchivedCharge(Archived<Packed, ()>),
+    ArchivedImpression(Archived<Packed, Held<C>>),
+    ArchivedCharge(Archived<Packed, ChargedBy>),
 }
 
 impl<V: Version> Join<V> {
-    fn take_next(&mut self, id: &Id) -> Option<Entry> {
+    fn take_next(&mut self, id: &Id) -> Option<Entry<V::Charged>> {
         let key = pack(id);
         let times = self.charges.as_mut().map(|it| it.take(&key));
         if let Some(times) = times.filter(|it| !it.is_empty()) {
@@ -58,10 +59,10 @@ impl<V: Version> Join<V> {
     fn match_moved(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         let key = pack(id);
         let Some((mut held, expiry)) = self.held.get_held(&key) else { return };
-        let was_charged = held.charged;
+        let was_charged = held.is_charged();
         self.match_waiting(id, &mut held, expiry, Time::MIN, out);
         // `keys` comes to whatever is written meanwhile, so a write at every visit would never end.
-        if held.charged != was_charged {
+        if held.is_charged() != was_charged {
             self.held.insert_capped(&key, &held, expiry, Time::MIN);
         }
     }
@@ -81,9 +82,10 @@ impl<V: Version> Movable for Join<V> {
 
     fn take_archived(&mut self) -> Drained<(Id, V::Entry)> {
         let charges = self.charges.as_ref().map(Once::drain_archive).into_iter().flatten();
-        let charge = |it: Archived<Packed, ()>| (it.key.text(), Entry::ArchivedCharge(it).into());
+        let charge =
+            |it: Archived<Packed, ChargedBy>| (it.key.text(), Entry::ArchivedCharge(it).into());
         let impression =
-            |it: Archived<Packed, Held>| (it.key.text(), Entry::ArchivedImpression(it).into());
+            |it: Archived<Packed, Held<_>>| (it.key.text(), Entry::ArchivedImpression(it).into());
         let impressions = self.held.drain_archive().map(move |it| it.map(impression));
         Box::new(charges.map(move |it| it.map(charge)).chain(impressions))
     }
@@ -106,11 +108,12 @@ impl<V: Version> Movable for Join<V> {
             // Rule 6: of two with one id, one that was charged stays, and the later if both were.
             Entry::Impression { key, held, expiry } => {
                 // An earlier version may have charged it.
-                if held.charged {
-                    self.remember_charge(&key, expiry, logged);
+                if held.is_charged() {
+                    self.remember_charge(&key, (expiry, None), logged);
                 }
-                let other = self.held.get_held(&key).map(|(other, expiry)| (other.charged, expiry));
-                if other < Some((held.charged, expiry)) {
+                let other =
+                    self.held.get_held(&key).map(|(other, expiry)| (other.is_charged(), expiry));
+                if other < Some((held.is_charged(), expiry)) {
                     // In version 2, the floor that it would lift refuses impressions.
                     let cap = if V::REMEMBERS { self.expiry(logged) } else { Time::MIN };
                     self.held.insert_capped(&key, &held, expiry, cap);
@@ -126,12 +129,12 @@ impl<V: Version> Movable for Join<V> {
             Entry::Charges { id, times } => {
                 let key = pack(&id);
                 let charges = self.charges.as_mut().expect("version 2 has no such entries");
-                times.into_iter().for_each(|ts| charges.insert(&key, ts, logged));
+                times.into_iter().for_each(|it| charges.insert_noted(&key, it, logged));
             }
             Entry::ArchivedImpression(it) => {
                 let other =
-                    self.held.get_held(&it.key).map(|(other, expiry)| (other.charged, expiry));
-                if other <= Some((it.value.charged, it.expiry)) {
+                    self.held.get_held(&it.key).map(|(other, expiry)| (other.is_charged(), expiry));
+                if other <= Some((it.value.is_charged(), it.expiry)) {
                     self.held.insert_archived(&it, self.expiry(logged));
                 }
             }

@@ -3,9 +3,17 @@
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Either, Time};
 
+use crate::carry::Carried;
 use crate::events::Id;
 
-pub type Outcome = Either<Billable, Unbilled>;
+pub type Outcome = Either<Match, Unbilled>;
+
+/// A click that is to be charged, with its impression's carried fields.
+#[derive(Serialize, Deserialize)]
+pub struct Match {
+    pub billable: Billable,
+    pub carried: Carried,
+}
 
 /// A click that is to be charged.
 #[derive(Serialize, Deserialize)]

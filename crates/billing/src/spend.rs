@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Time, Window};
 
-use crate::events::{Bid, Id, Impression};
+use crate::carry::Forwarded;
+use crate::events::{Bid, Id};
 use crate::outcomes::Billable;
 
 #[derive(Default, Serialize, Deserialize)]
@@ -35,9 +36,9 @@ impl Activity {
         Self { advertiser: bid.advertiser, counts: Counts { bids: 1, ..Counts::default() } }
     }
 
-    pub fn of_impression(impression: &Impression) -> Self {
+    pub fn of_impression(impression: &impl Forwarded) -> Self {
         let counts = Counts { impressions: 1, ..Counts::default() };
-        Self { advertiser: impression.advertiser.clone(), counts }
+        Self { advertiser: impression.advertiser().clone(), counts }
     }
 
     pub fn of_charge(click: &Billable) -> Self {

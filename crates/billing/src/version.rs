@@ -1,30 +1,60 @@
 //! What the two versions of billing store differently.
 //!
 //! Version 2 is that of release 0.5.0. Its types must stay exactly as they are, since a job runs it on workers of
-//! both releases during a rolling upgrade. It remembers no charges, and gives no causes.
+//! both releases during a rolling upgrade. It remembers no charges, gives no causes, and has none of the options for finance.
+
+use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Birth, Data, Packed, Time};
+use tagline_stream::{Birth, Data, Job, Packed, Source, Time};
 
-use crate::events::Id;
-use crate::join::Held;
+use crate::adjustments::Adjustment;
+use crate::carry::{Carry, Forwarded};
+use crate::events::{Budget, BulkEvent, Id, Impression};
+use crate::held::{ChargeFlag, Charged, Held};
+use crate::ledger;
 use crate::moving::Entry;
-use crate::outcomes::Reason;
+use crate::outcomes::{Billable, Reason};
 use crate::waiting_clicks::Waiting;
 
 pub trait Version: 'static {
     /// Whether it has the parameters and the stores that version 3 added.
     const REMEMBERS: bool;
     type Waiting: Data + Clone + From<Waiting> + Into<Waiting>;
-    type Entry: Data + From<Entry> + Into<Entry>;
+    type Charged: ChargeFlag;
+    type Entry: Data + From<Entry<Self::Charged>> + Into<Entry<Self::Charged>>;
+    type Impression: Forwarded;
+    type LedgerEntry: Data + From<ledger::Entry> + Into<ledger::Entry>;
+
+    fn impressions(job: &mut Job, carry: &Carry) -> Source<Self::Impression>;
+
+    fn advertiser(entry: &Self::LedgerEntry) -> &Id;
+
+    fn adjustment(entry: &Self::LedgerEntry) -> Option<&Adjustment>;
 }
 
-pub struct Version3;
+pub struct Version3<I = Impression>(PhantomData<I>);
 
-impl Version for Version3 {
+impl<I: Forwarded> Version for Version3<I> {
     const REMEMBERS: bool = true;
     type Waiting = Waiting;
-    type Entry = Entry;
+    type Charged = Charged;
+    type Entry = Entry<Charged>;
+    type Impression = I;
+    type LedgerEntry = ledger::Entry;
+
+    fn impressions(job: &mut Job, carry: &Carry) -> Source<I> {
+        I::in_any_form(job, carry)
+    }
+
+    #[inline]
+    fn advertiser(entry: &ledger::Entry) -> &Id {
+        entry.advertiser()
+    }
+
+    fn adjustment(entry: &ledger::Entry) -> Option<&Adjustment> {
+        if let ledger::Entry::Adjustment(adjustment) = entry { Some(adjustment) } else { None }
+    }
 }
 
 pub struct Version2;
@@ -32,7 +62,49 @@ pub struct Version2;
 impl Version for Version2 {
     const REMEMBERS: bool = false;
     type Waiting = Waiting2;
+    type Charged = bool;
     type Entry = Entry2;
+    type Impression = Impression;
+    type LedgerEntry = LedgerEntry2;
+
+    fn impressions(_: &mut Job, _: &Carry) -> Source<Impression> {
+        Impression::source("impressions")
+    }
+
+    fn advertiser(entry: &LedgerEntry2) -> &Id {
+        let (LedgerEntry2::Click(Billable { advertiser, .. })
+        | LedgerEntry2::Budget(Budget { advertiser, .. })) = entry;
+        advertiser
+    }
+
+    fn adjustment(_: &LedgerEntry2) -> Option<&Adjustment> {
+        None
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LedgerEntry2 {
+    Click(Billable),
+    Budget(Budget),
+}
+
+impl From<ledger::Entry> for LedgerEntry2 {
+    fn from(entry: ledger::Entry) -> Self {
+        match entry {
+            ledger::Entry::Click(click) => Self::Click(click),
+            ledger::Entry::Budget(budget) => Self::Budget(budget),
+            _ => unreachable!("it has only clicks without fields, and budgets"),
+        }
+    }
+}
+
+impl From<LedgerEntry2> for ledger::Entry {
+    fn from(entry: LedgerEntry2) -> Self {
+        match entry {
+            LedgerEntry2::Click(click) => Self::Click(click),
+            LedgerEntry2::Budget(budget) => Self::Budget(budget),
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -60,13 +132,13 @@ impl From<Waiting2> for Waiting {
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry2 {
-    Impression { key: Packed, held: Held, expiry: Time },
+    Impression { key: Packed, held: Held<bool>, expiry: Time },
     Click { id: Id, click: Waiting2 },
     Floor { partition: u32, floor: Time },
 }
 
-impl From<Entry> for Entry2 {
-    fn from(entry: Entry) -> Self {
+impl From<Entry<bool>> for Entry2 {
+    fn from(entry: Entry<bool>) -> Self {
         match entry {
             Entry::Impression { key, held, expiry } => Self::Impression { key, held, expiry },
             Entry::Click { id, click } => Self::Click { id, click: click.into() },
@@ -81,7 +153,7 @@ impl From<Entry> for Entry2 {
     }
 }
 
-impl From<Entry2> for Entry {
+impl From<Entry2> for Entry<bool> {
     fn from(entry: Entry2) -> Self {
         match entry {
             Entry2::Impression { key, held, expiry } => Self::Impression { key, held, expiry },

@@ -75,6 +75,17 @@ struct Sighting {
     is_refused: bool,
 }
 
+impl Sighting {
+    /// The cause that it gives to the click with this number and `ts`, if any.
+    fn cause(&self, number: u64, ts: Time) -> Option<Cause> {
+        match self.times.contains(&ts) {
+            _ if number >= self.end => None,
+            true => self.is_refused.then_some(Cause::Expired),
+            false => Some(Cause::OutsideAttribution),
+        }
+    }
+}
+
 /// A node of the tree: the clicks that have `width` numbers from `start`.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Node {
@@ -178,6 +189,21 @@ impl<V: Version> WaitingClicks<V> {
 
     pub fn first(&mut self, id: &Id) -> Option<Waiting> {
         self.clicks.numbers(id).next().map(|number| self.get(id, number))
+    }
+
+    /// How many places the id's queue has, and its first clicks with their reasons and causes so far.
+    pub fn list(&mut self, id: &Id, most: usize) -> (u64, Vec<Waiting>) {
+        let numbers = self.clicks.numbers(id);
+        let count = numbers.end - numbers.start;
+        let clicks = numbers.take(most).map(|number| {
+            let click = self.get(id, number);
+            let sighting = self.sightings.as_mut().and_then(|it| it.get(id));
+            Waiting {
+                cause: sighting.and_then(|it| it.cause(number, click.ts)).or(click.cause),
+                ..click
+            }
+        });
+        (count, clicks.collect())
     }
 
     /// A click, with its reason so far.
@@ -290,14 +316,11 @@ impl<V: Version> WaitingClicks<V> {
     /// The cause that an impression has given the first click since that came, if one has.
     fn take_sighting(&mut self, id: &Id, number: u64, ts: Time) -> Option<Cause> {
         let sightings = self.sightings.as_mut()?;
-        let (end, cause) = sightings.get(id).map(|it| match it.times.contains(&ts) {
-            true => (it.end, it.is_refused.then_some(Cause::Expired)),
-            false => (it.end, Some(Cause::OutsideAttribution)),
-        })?;
+        let (end, cause) = sightings.get(id).map(|it| (it.end, it.cause(number, ts)))?;
         if number + 1 >= end {
             sightings.remove(id);
         }
-        cause.filter(|_| number < end)
+        cause
     }
 
     /// Whether an impression that was charged found this click waiting, and matched it.

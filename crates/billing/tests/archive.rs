@@ -22,7 +22,7 @@ fn exchange_of(job: Rehearsal) -> Exchange {
     exchange
 }
 
-fn with_defaults(partitions: u32) -> Exchange {
+pub fn with_defaults(partitions: u32) -> Exchange {
     let spec = JobSpec { partitions: Some(partitions), ..JobSpec::default() };
     exchange_of(Rehearsal::with(BILLING, &spec).unwrap())
 }

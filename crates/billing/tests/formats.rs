@@ -7,16 +7,16 @@ use tagline_billing::{BILLING, BILLING_2};
 use tagline_stream::schema::{Format, Framed, SchemaId, SchemaTexts};
 use tagline_stream::{Definition, JobSpec, Rehearsal, Scheduler};
 
-const NOW: u64 = 1_800_000_000_000;
+pub const NOW: u64 = 1_800_000_000_000;
 const PROTO: &str = r#"syntax = "proto3";
     message Impression { string impression_id = 1; string advertiser = 2; int64 cpc = 3; int64 ts = 4; }
     message Click { string click_id = 1; string impression_id = 2; int64 ts = 3; }"#;
 const AVRO: &str = r#"{"type": "record", "name": "Impression", "fields": [
     {"name": "ts", "type": {"type": "long", "logicalType": "timestamp-micros"}}, {"name": "cpc", "type": "long"},
     {"name": "advertiser", "type": "string"}, {"name": "impression_id", "type": ["null", "string"]}]}"#;
-const PROTO_FRAME: &[u8] = b"\0\0\0\0\x01\0";
+pub const PROTO_FRAME: &[u8] = b"\0\0\0\0\x01\0";
 
-fn varint(mut number: u64) -> Vec<u8> {
+pub fn varint(mut number: u64) -> Vec<u8> {
     let mut bytes = Vec::new();
     while number >= 0x80 {
         bytes.push(number as u8 | 0x80);
@@ -36,13 +36,13 @@ fn protobuf(texts: [&str; 2], numbers: &[u64]) -> Vec<u8> {
     texts.chain(numbers).flatten().collect()
 }
 
-fn avro(id: &str, cpc: u64, ts: u64) -> Vec<u8> {
+pub fn avro(id: &str, cpc: u64, ts: u64) -> Vec<u8> {
     let text = |it: &str| [&[2 * it.len() as u8], it.as_bytes()].concat();
     [b"\0\0\0\0\x02".to_vec(), varint(2000 * ts), varint(2 * cpc), text("acme"), vec![2], text(id)]
         .concat()
 }
 
-fn start(definition: Definition, params: &[(&str, &str)]) -> Rehearsal {
+pub fn start(definition: Definition, params: &[(&str, &str)]) -> Rehearsal {
     let params = params.iter().map(|&(name, value)| (name.into(), value.into())).collect();
     let spec = JobSpec { partitions: Some(1), params, ..JobSpec::default() };
     let mut job = Rehearsal::with(definition, &spec).unwrap();
@@ -52,11 +52,11 @@ fn start(definition: Definition, params: &[(&str, &str)]) -> Rehearsal {
     job
 }
 
-fn send(job: &mut Rehearsal, stream: &str, value: &[u8]) {
+pub fn send(job: &mut Rehearsal, stream: &str, value: &[u8]) {
     job.send_batch(stream, 0, [(None, Some(value))]);
 }
 
-fn column(job: &mut Rehearsal, stream: &str, name: &str) -> Vec<Value> {
+pub fn column(job: &mut Rehearsal, stream: &str, name: &str) -> Vec<Value> {
     job.take::<Value>(stream).into_iter().map(|mut it| it[name].take()).collect()
 }
 

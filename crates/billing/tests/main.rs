@@ -1,11 +1,14 @@
 //! Billing without a cluster. These tests are one program, so that they run side by side.
 
+mod adjustments;
 mod archive;
 mod backlogs;
+mod carried_fields;
 mod charge_readers;
 mod clocks;
 mod contract;
 mod crashes;
+mod explanations;
 mod formats;
 mod hot_ids;
 mod inputs;
@@ -14,6 +17,7 @@ mod model;
 mod pages;
 mod placement;
 mod producers;
+mod reject_values;
 mod remembering;
 mod repartitioning;
 mod room;

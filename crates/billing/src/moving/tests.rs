@@ -35,7 +35,7 @@ fn join<const CHECKS: bool>(job: &mut Job) {
     };
     let (charges, unbilled) =
         both.process_movable(|state| Join::<Version3>::new(state, limits)).split();
-    let (charges, advertisers) = charges.branch(|it| it.advertiser.clone());
+    let (charges, advertisers) = charges.map(|it| it.billable).branch(|it| it.advertiser.clone());
     advertisers
         .key_by(Id::clone)
         .tumbling(MINUTE)

@@ -9,7 +9,7 @@ use tagline_log::{Failure, Refusal};
 use tagline_metadata::status::{JobStatus, Status};
 use tagline_metadata::{Admin, AdminError, Edit, stopped_jobs};
 use tagline_sql::{PLAN_PARAM, QUERY_PARAM, ResultKey, SQL};
-use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs};
+use tagline_stream::cli::{RescaleArgs, RolloutArgs, StartArgs, StateArgs, UpgradeArgs, ask};
 use tokio::time::{sleep, timeout};
 
 use super::worker::JOBS;
@@ -50,6 +50,14 @@ pub enum Action {
     },
     /// Show a job's committed state, now or as of a position
     State(StateArgs),
+    /// Say what a billing job knows of an impression: whether it is held or charged, and which clicks wait
+    Explain {
+        name: String,
+        impression_id: String,
+        /// Print a JSON object
+        #[arg(long)]
+        json: bool,
+    },
     /// Stop a job. It keeps its state and its unread input, and `job start` resumes it
     Stop { name: String },
     /// Stop a job and discard its state for good. Its streams stay, but no job can go on from where
@@ -60,6 +68,12 @@ pub enum Action {
         #[arg(long, short)]
         yes: bool,
     },
+}
+
+/// The part of a job's answer that is in plain words.
+#[derive(serde::Deserialize)]
+struct Explanation {
+    summary: Vec<String>,
 }
 
 /// Only the result of a SQL job has keys that can be written in several ways.
@@ -85,6 +99,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         },
         Action::Show { name, json } => show(&admin, &name, json).await?,
         Action::State(state) => line(state.show(&admin, JOBS, key_normalizer).await?)?,
+        Action::Explain { name, impression_id, json } => {
+            match ask(&admin, &name, "impressions", &impression_id).await? {
+                answer if json => line(answer)?,
+                answer => line(serde_json::from_str::<Explanation>(&answer)?.summary.join("\n"))?,
+            }
+        }
         Action::Stop { name } => {
             let version = admin.edit(Edit::StopJob(name.clone())).await?;
             timeout(FENCE_PATIENCE, fence_tasks(&admin, &name, version)).await.context(
