@@ -81,8 +81,8 @@ def arguments():
     add("--beside", type=some_of(NEIGHBOURS, *TENANTS, "leavers"), default="none",
         help=f"other users: all, none, or some of {NEIGHBOURS} and, beyond all, leavers and the tenants {TENANTS}")
     add("--secure", action="store_true", help="with TLS, logins and intruders; with --cluster, TAGLINE_TLS must name a member's folder")
-    add("--changes", type=some_of(CHANGES, *RESCALES), default="none",
-        help=f"made meanwhile: all, none, or some of {CHANGES} and, beyond all, {RESCALES}")
+    add("--changes", type=some_of(CHANGES, *RESCALES, "add_adjustments"), default="none",
+        help=f"made meanwhile: all, none, or some of {CHANGES} and, beyond all, add_adjustments and {RESCALES}")
     add("--topics-first", action="store_true", help="make topics of uneven widths, and start the job once clients use them")
     add("--rough-start", action="store_true", help="the same, with outputs written to as well, and faults during `job start`")
     add("--past", type=int, metavar="SECONDS", help="first let operators clash for so long under faults, and then clear up")
@@ -116,13 +116,14 @@ def prepare(cluster, options):
     if options.secure:
         log_in(cluster)
     job = options.job if "grace=" in options.job else f"{options.job} --param grace=10s"
-    times = {"attribution": 600_000, "lateness": 5000, "skew": 5000}
+    times = {"attribution": 600_000, "lateness": 5000, "skew": 5000, "grace": 3_600_000}
     for name, number, unit in re.findall(r"(attribution|lateness|grace|skew)=(\d+)(ms|s|m|h)", job):
         times[name] = int(number) * {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}[unit]
     if options.speed == 1 and times["lateness"] > 20 * 60_000:
         sys.exit("in real time, no heartbeat can be far enough ahead to end a run with over 20m of lateness")
     partitioner = re.findall(r"partitioner=(\w+)", job)
     history = History({}, times["attribution"], times["lateness"], options.clock_error_ms, times["grace"], times["skew"], *partitioner)
+    history.is_grace_auto = "grace=auto" in job
     if options.past:
         live_through(cluster, history, options.seed, options.past)
     words = ["job", "start", "billing", *shlex.split(job)]

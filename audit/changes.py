@@ -72,6 +72,15 @@ class Changes:
         self.cluster.insist("job", "upgrade", "billing", "--param", f"history={kept_ms}ms", "--wait", "30s")
         self.cluster.insist("job", "upgrade", "billing", "--param", "skew=77s", unless=["is not adjustable"])
 
+    def add_adjustments(self):
+        """The workload sends some from then on. No earlier upgrade can be rolled back after this."""
+        if "adjustments" in self.history.widths:
+            return False
+        params = ("adjustments=adjustments", "reject-values=true", "carry=x,cpc")
+        self.cluster.insist("job", "upgrade", "billing", *(f"--param={it}" for it in params), "--wait", "30s")
+        self.history.widths.update(self.cluster.widths())
+        return True
+
     def rollback(self):
         return "upgrade" in self.history.changes and self.cluster.insist("job", "rollback", "billing", "--wait", "30s")
 

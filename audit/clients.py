@@ -51,7 +51,7 @@ class Writers:
             self.history.troubles.append(("idempotence", f"{statistics['name']} was driven to a new epoch"))
 
     def send(self, stream, partition, key, value):
-        which = zlib.crc32(b"producer" + (key if stream == "budgets" else value or b"")) % len(self.producers) if key or partition is None else 0
+        which = zlib.crc32(b"producer" + (key if stream in ("budgets", "adjustments") else value or b"")) % len(self.producers) if key or partition is None else 0
         if self.bids_apart:
             which = (which - which % 2 + (stream == "bids")) % (len(self.producers) // 2 * 2)
         if which in self.broken:

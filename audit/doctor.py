@@ -122,8 +122,8 @@ def _wrong_state(history):
 def _charge_left_unbilled(history):
     """The first charge for an id that has no other row becomes a `no_impression` row that is read long afterwards."""
     rows = [json.loads(row.value) for stream in ("charges", "unbilled") for _, row in history.rows(stream)]
-    counts = Counter(row["impression_id"] for row in rows)
-    _, row = min(((p, row) for p, row in history.rows("charges") if counts[json.loads(row.value)["impression_id"]] == 1), key=lambda it: it[1].read)
+    counts = Counter(row["impression_id"] for row in rows if "impression_id" in row)
+    _, row = min(((p, row) for p, row in history.rows("charges") if counts[json.loads(row.value).get("impression_id")] == 1), key=lambda it: it[1].read)
     charge, unbilled = json.loads(row.value), history.live["unbilled", 0]
     _rewrite("charges", _lose, lambda fields: fields == charge)(history)
     value = json.dumps({name: charge[name] for name in ("click_id", "impression_id", "ts")} | {"reason": "no_impression"}).encode()
@@ -162,8 +162,8 @@ FORGERIES = [
     ("acknowledged without a majority", "P2 P6 majority", _outage),
     ("append in one of its tags", "atomic appends", _half_an_append),
     ("forgotten commit", "group offsets", _forgotten_commit),
-    ("lost charge", "rule 2 outcomes", _rewrite("charges", _lose)),
-    ("doubled charge", "rule 2 outcomes", _rewrite("charges", _double)),
+    ("lost charge", "rule 2 outcomes", _rewrite("charges", _lose, lambda f: "impression_id" in f)),
+    ("doubled charge", "rule 2 outcomes", _rewrite("charges", _double, lambda f: "impression_id" in f)),
     ("valid click left unbilled", "rule 2 outcomes", _charge_left_unbilled),
     ("wrong total", "rule 3 ledger", _rewrite("charges", _edit(total=lambda n: n + 1))),
     ("state that the charges never had", "rule 3 state", _wrong_state),
@@ -176,7 +176,7 @@ FORGERIES = [
     ("doubled window", "rule 5 sums", _rewrite("spend", _double)),
     ("window in two rows", "rule 5 one row", _rewrite("spend", _split, lambda f: f["bids"] > 20 and f["clicks"] > 5 and f["window_start"])),
     ("hasty window", "rule 5 too early", _rewrite("spend", _hasten)),
-    ("lost reject", "rule 7 rejects", _rewrite("rejects", _lose)),
+    ("lost reject", "rule 7 rejects", _rewrite("rejects", _lose, lambda f: f["stream"] != "adjustments")),
     ("doubled reject", "rule 7 rejects", _rewrite("rejects", _double)),
 ]
 

@@ -61,6 +61,7 @@ class History:
     grace_ms: int = 3_600_000
     skew_ms: int = 5000
     partitioner: str = "murmur2"
+    is_grace_auto: bool = False  # `grace_ms` is then the hour that is promised
     held_from: float = float("inf")  # unmatched clicks that were logged after this may still be held when the run ends
     sends: list = field(default_factory=list)
     early: list = field(default_factory=list)  # the same, to outputs, around the job's start
@@ -84,7 +85,11 @@ class History:
 
     def blank(self):
         """An empty history of the same job."""
-        return History(self.widths, self.attribution_ms, self.lateness_ms, self.clock_error_ms, self.grace_ms, self.skew_ms, self.partitioner)
+        return History(self.widths, self.attribution_ms, self.lateness_ms, self.clock_error_ms, self.grace_ms, self.skew_ms, self.partitioner, self.is_grace_auto)
+
+    def inputs(self):
+        """The job's inputs. It has adjustments if there is a stream of that name."""
+        return INPUTS + ("adjustments",) * ("adjustments" in self.widths)
 
     def places(self, *streams):
         """Every (stream, partition) of these."""

@@ -11,8 +11,6 @@ from dataclasses import dataclass
 from decimal import Decimal
 from itertools import accumulate
 
-from .history import INPUTS
-
 HOUR_MS = 3_600_000
 TEN_YEARS_MS = 87_660 * HOUR_MS
 BYTE_ORDER_MARK = b"\xef\xbb\xbf"
@@ -22,8 +20,9 @@ IDS = {
     "impressions": ("impression_id", "advertiser"),
     "clicks": ("click_id", "impression_id"),
     "budgets": ("advertiser",),
+    "adjustments": ("adjustment_id", "advertiser"),
 }
-MONEY = {"bids": {"price": 10**9}, "impressions": {"cpc": 10**9}, "clicks": {}, "budgets": {"budget": 10**15}}
+MONEY = {"bids": {"price": 10**9}, "impressions": {"cpc": 10**9}, "clicks": {}, "budgets": {"budget": 10**15}, "adjustments": {"amount": 10**15}}
 
 
 @dataclass(slots=True)
@@ -53,12 +52,20 @@ def _whole(number, most):
     return int(number)
 
 
-def _id(name):
+def _id(name, most=512):
     if type(name) is int and name >= 0:
         name = str(name)
-    if type(name) is not str or not 1 <= len(name.encode()) <= 512:
+    if type(name) is not str or not 1 <= len(name.encode()) <= most:
         raise ValueError(f"{name!r} is not an id")
     return name
+
+
+def _adjustment(fields):
+    amount = fields["amount"]
+    is_negative = type(amount) in (int, Decimal, str) and str(amount).startswith("-")
+    size = _whole((amount[1:] if type(amount) is str else abs(amount)) if is_negative else amount, MONEY["adjustments"]["amount"])
+    given = {f: _id(fields[f], most) for f, most in (("click_id", 512), ("note", 4096)) if fields.get(f) not in (None, "")}
+    return {f: _id(fields[f]) for f in IDS["adjustments"]} | {"amount": -size if is_negative else size} | given
 
 
 def parse(stream, value):
@@ -72,7 +79,11 @@ def parse(stream, value):
             return None
         ts = {"ts": _whole(fields["ts"], 2**63 - 1)}
         if fields.get("heartbeat") is True:
-            return None if stream == "budgets" else ts | {"heartbeat": True}
+            return None if stream in ("budgets", "adjustments") else ts | {"heartbeat": True}
+        if stream == "adjustments":
+            return ts | _adjustment(fields)
+        if stream == "budgets" and fields.get("cancel") is not None and fields["cancel"] is not False:
+            return ts | {"advertiser": _id(fields["advertiser"]), "cancel": True} if fields["cancel"] is True else None
         return ts | {f: _id(fields[f]) for f in IDS[stream]} | {f: _whole(fields[f], most) for f, most in MONEY[stream].items()}
     except (ValueError, KeyError, RecursionError):
         return None
@@ -89,7 +100,7 @@ class Inputs:
         self.events = {}  # (stream, partition): its events, in order
         self.bad = set()  # (stream, partition, offset)
         self._rises = {}  # (stream, partition): each new watermark, and when its record was sent
-        for stream, partition in history.places(*INPUTS):
+        for stream, partition in history.places(*history.inputs()):
             self._read(history, stream, partition, rejected)
 
     def _read(self, history, stream, partition, rejected):

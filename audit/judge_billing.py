@@ -4,7 +4,7 @@ import json
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
-from . import judge_join
+from . import judge_adjustments, judge_join
 from .history import EVENTS
 from .inputs import Inputs
 from .partitioners import HASHES, own_partition
@@ -29,10 +29,12 @@ def judge(history):
                       for rows in out["rejects"].values() for r in rows)
     inputs = Inputs(history, rejects)
     for place in inputs.bad | set(rejects):
-        if rejects[place] != (place in inputs.bad):
+        if rejects[place] != (place in inputs.bad or place[0] == "adjustments"):  # rule 9 says which good ones are rejected
             value = [row.value for row in history.final[place[:2]][place[2] :][:1]]
             yield "rule 7 rejects", f"{rejects[place]} rows for {place}: {value!r:.300}"
-    charged = yield from judge_join.judge(history, inputs, out)
+    of_clicks = {advertiser: [row for row in rows if "adjustment_id" not in row] for advertiser, rows in out["charges"].items()}
+    charged = yield from judge_join.judge(history, inputs, out | {"charges": of_clicks})
+    yield from judge_adjustments.judge(inputs, out["charges"], rejects)
     yield from _ledgers(history, inputs, out)
     for advertiser, seq, total in history.accounts:
         if [row["total"] for row in out["charges"][advertiser][seq - 1 : seq]] != [total]:
@@ -48,7 +50,7 @@ def _by_key(history, stream):
     may_move = stream == "unbilled" and "repartition" in history.changes
     for partition, row in sorted(history.rows(stream), key=lambda it: may_move and it[1].read):
         fields = json.loads(row.value.decode())
-        typed = [(f, str) for f in (key, *strings)] + [(f, int) for f in integers]
+        typed = [(f, str) for f in (key, *(["adjustment_id"] if "adjustment_id" in fields else strings))] + [(f, int) for f in integers]
         if any(type(fields.get(f)) is not kind for f, kind in typed):
             yield "output format", f"{stream}: {row}"
             continue
@@ -76,31 +78,32 @@ def _ledgers(history, inputs, out):
                 break
         else:
             if not _can_fire(budgets[advertiser], cutoffs, totals, [row["read"] for row in charges]):
-                armed = [event.fields["budget"] for event in budgets[advertiser]]
+                armed = [event.fields.get("budget") for event in budgets[advertiser]]
                 fired = [(row["budget"], row["seq"], row["total"]) for row in cutoffs]
                 yield "rule 4 cutoffs", f"{advertiser!r}, whose total is {totals[-1]}: {armed} cannot give {fired}"
 
 
 def _can_fire(budgets, cutoffs, totals, read_times):
     """Whether the budgets can be placed among the charges so that exactly these cutoffs fire."""
-    last = len(totals) - 1
-    states = {(0, 0, last)}  # cutoffs explained, and the least and greatest seq at which the next budget can come
+    # A set of seqs is the bits of a number. Totals rise within each stretch between two refunds.
+    every, starts = (1 << len(totals)) - 1, [0, *(seq for seq in range(1, len(totals)) if totals[seq] < totals[seq - 1])]
+    stretches = list(zip(starts, [*starts[1:], len(totals)]))
+    states = {0: every}  # for each number of cutoffs explained, the seqs at which the next budget can come
     for event in budgets:
-        budget, following = event.fields["budget"], set()
-        crossing = bisect_left(totals, budget)
-        for explained, least, greatest in states:
-            least = max(least, bisect_left(read_times, event.sent))  # after every charge that had been read by then
-            if least > greatest:
-                continue
-            if least < crossing:
-                following.add((explained, least, crossing - 1))
+        budget, following = event.fields.get("budget", float("inf")), defaultdict(int)
+        reached = sum((1 << end) - (1 << bisect_left(totals, budget, start, end)) for start, end in stretches)
+        for explained, seqs in states.items():
+            seqs &= every << bisect_left(read_times, event.sent)  # after every charge that had been read by then
+            below = every & ~reached
+            armed = (((below + (seqs & below)) ^ below) | seqs) & below  # from each of those until it is reached
+            following[explained] |= armed
             for row in cutoffs[explained : explained + 1]:
                 seq = row["seq"]
-                timely = least <= seq <= last and (seq == crossing or crossing < seq <= greatest)
+                timely = seq >= 0 and (reached & (seqs | armed << 1)) >> seq & 1
                 if timely and (row["budget"], row["total"]) == (budget, totals[seq]) and row["read"] > event.sent:
-                    following.add((explained + 1, seq, last))
-        states = following
-    return any(explained == len(cutoffs) and greatest == last for explained, _, greatest in states)
+                    following[explained + 1] |= every >> seq << seq
+        states = {explained: seqs for explained, seqs in following.items() if seqs}
+    return bool(states.get(len(cutoffs), 0) >> len(totals) - 1)
 
 
 def _windows(history, inputs, charged, spend):

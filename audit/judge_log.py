@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from itertools import accumulate, pairwise
 
-from .history import INPUTS, OUTPUTS
+from .history import OUTPUTS
 
 
 def judge(history):
@@ -12,7 +12,7 @@ def judge(history):
     yield from history.troubles
     yield from _reads_are_dense_and_permanent(history)
     yield from _restores_hide_nothing(history)
-    yield from _sends_are_stored_as_answered(history, history.sends, INPUTS)
+    yield from _sends_are_stored_as_answered(history, history.sends, history.inputs())
     yield from _sends_are_stored_as_answered(history, history.early, OUTPUTS)
     yield from _outputs_pass_to_the_job(history)
     yield from _batches_follow_their_numbering(history)
@@ -91,7 +91,7 @@ def _batches_follow_their_numbering(history):
 
     Batches that the broker has merged show no numbers, so their records are counted towards their producer's next batch that does.
     """
-    for place in history.places(*INPUTS):
+    for place in history.places(*history.inputs()):
         rows, last, unnumbered = history.final[place], {}, defaultdict(list)
         if sum(batch.count for batch in history.batches[place]) != len(rows):
             yield "P3 permanence", f"the batches of {place} do not hold its {len(rows)} records"

@@ -7,7 +7,7 @@ from . import bounds, judge_billing, judge_log
 from .batches import read_batches
 from .changes import Changes
 from .clients import Reader, Writers
-from .history import INPUTS, OUTPUTS
+from .history import OUTPUTS
 from .inputs import parse
 from .neighbours import Neighbours
 from .probes import Probes, in_background, read_tag
@@ -68,14 +68,14 @@ def record(cluster, history, options, start_job, make_faults, prelude=None):
 def reread(cluster, history):
     history.final.clear()
     history.batches = {}
-    Reader(cluster.address, history, INPUTS + OUTPUTS, history.final).finish(PATIENCE_S)
-    history.batches = read_batches(cluster.address, history, {place: len(history.final[place]) for place in history.places(*INPUTS)})
+    Reader(cluster.address, history, history.inputs() + OUTPUTS, history.final).finish(PATIENCE_S)
+    history.batches = read_batches(cluster.address, history, {place: len(history.final[place]) for place in history.places(*history.inputs())})
     history.tag_readings += [read_tag(cluster, tag) for tag in ("left", "right")]
 
 
 def _await_outcomes(history):
     """Waits until every click has a row, or until the time that rule 6 allows is up. A long `grace` is not waited for."""
-    settling_s = history.grace_ms / 1000 * 1.05 + 30
+    settling_s = (24 * 3600 if history.is_grace_auto else history.grace_ms / 1000) * 1.05 + 30
     if settling_s > LONGEST_SETTLING_S:
         history.held_from = time.time() - settling_s - sum(end - start for start, end, _ in history.outages)
         return

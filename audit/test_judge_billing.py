@@ -3,6 +3,7 @@
 import json
 import time
 import unittest
+from itertools import accumulate
 from typing import Any
 
 from . import judge_billing
@@ -121,6 +122,39 @@ class Join(unittest.TestCase):
         self.wrong(Scene().impression(0).click(0).cut_short())
         self.wrong(Scene().impression(0).click(0).click(0, "d").charged().cut_short())
         self.right(Scene().impression(0).click(0, "b", ts=0).click(0).click(0, "d").charged().cut_short())
+
+
+class Ledger(unittest.TestCase):
+    @staticmethod
+    def broken(sent: list[dict[str, Any]], amounts: list[int], rejected: tuple[int, ...] = (), fired: tuple[tuple[int, int], ...] = ()) -> set[str]:
+        """Budgets and adjustments are sent at once. The first of these amounts are then applied, and cutoffs fire at a seq with a budget."""
+        scene, totals = Scene(), [0, *accumulate(amounts)]
+        scene.history.widths["adjustments"] = 1
+        for fields in sent:
+            scene._log(0, "adjustments" if "amount" in fields else "budgets", 0, {"advertiser": "a", "ts": T} | fields)
+        outputs: list[tuple[str, dict[str, Any]]] = [
+            *(("charges", {"adjustment_id": next(it["adjustment_id"] for it in sent if it.get("amount") == amount), "amount": amount,
+                           "seq": seq, "total": totals[seq], "ts": T}) for seq, amount in enumerate(amounts, 1)),
+            *(("cutoffs", {"budget": budget, "seq": seq, "total": totals[seq]}) for seq, budget in fired),
+            *(("rejects", {"stream": "adjustments", "partition": 0, "offset": offset, "error": "bad"}) for offset in rejected)]
+        for stream, fields in outputs:
+            rows = scene.history.live[stream, 0]
+            rows.append(Row(len(rows), b"a", json.dumps({"advertiser": "a"} | fields).encode(), None, START_S + 9))
+        return {promise for promise, _ in judge_billing.judge(scene.history)}
+
+    def test_an_adjustment_counts_once_and_is_rejected_only_for_another_amount_or_too_low_a_total(self) -> None:
+        sent = [{"adjustment_id": id_, "amount": amount} for id_, amount in (("x", 9), ("x", 9), ("x", 8), ("y", -10), ("z", -9))]
+        self.assertEqual(self.broken(sent, [9, -9], (2, 3)), set())
+        for amounts, rejected in (([9, 9, -9], (2, 3)), ([9, -9], (1, 2, 3)), ([9, -9], (3,)), ([9, -9], (2,)), ([9], (2, 3, 4)), ([9, -10], (2, 4))):
+            self.assertEqual(self.broken(sent, amounts, rejected), {"rule 9 adjustments"}, (amounts, rejected))
+        self.assertEqual(self.broken(sent, [9, -9], (2, 3, 3)), {"rule 7 rejects"})
+
+    def test_a_budget_fires_at_a_total_that_reaches_it_unless_it_came_after_a_refund_or_was_cancelled(self) -> None:
+        sent: list[dict[str, Any]] = [{"adjustment_id": str(it), "amount": it} for it in (9, -8, 1)]
+        for budgets, fired, is_right in (([5], (), True), ([5], ((1, 5),), True), ([5], ((2, 5),), False), ([2], (), False), ([2], ((3, 2),), True),
+                                         ([2, None], (), True), ([0, None], (), False), ([None], ((1, 5),), False)):
+            terms = [{"cancel": True} if it is None else {"budget": it} for it in budgets]
+            self.assertEqual(self.broken([*sent, *terms], [9, -8, 1], (), fired), set() if is_right else {"rule 4 cutoffs"}, (budgets, fired))
 
 
 class Spellings(unittest.TestCase):

@@ -71,6 +71,8 @@ class Workload:
             self.wild_heartbeat = float("inf")
             yield from (it for it in self._heartbeats(int(time.time() * 1000) + HOUR_MS // 2) if it[0] != "bids" and it[1] == 1)
         yield from self.random.choices([self._bid, self._impression, self._budget, self._bad], [50, 45, 2, 3])[0]()
+        if "adjustments" in self.widths and self._chance(0.03):
+            yield from self._adjustment()
 
     def rest(self):
         """The records that were being held back."""
@@ -124,7 +126,7 @@ class Workload:
 
     def _spelled(self, name, value):
         """One of the ways to write a field's value."""
-        if name in ("ts", "cpc", "price", "budget") and type(value) is int:
+        if name in ("ts", "cpc", "price", "budget", "amount") and type(value) is int:
             return self.random.choice([f"{value}", f"{value}", f"{value}.0", f"{Decimal(value).normalize():E}", f"{value * 100}e-2", f'"{value}"'])
         is_numeric = name in ("advertiser", "bid_id", "click_id", "impression_id") and re.fullmatch("0|[1-9][0-9]*", str(value))
         return str(value) if is_numeric else json.dumps(value)
@@ -198,9 +200,20 @@ class Workload:
         total = self.totals.get(advertiser, 0)
         for _ in range(self.random.choice([1, 1, 1, 3])):
             budget = self.random.choice([0, 1, 10**15, total, total + 1, total + 10**6, total + 10**9])
-            value = self._encode({"advertiser": advertiser, "budget": budget, "ts": self._ts()})
+            terms = {"cancel": True} if "adjustments" in self.widths and self._chance(0.2) else {"budget": budget}
+            value = self._encode({"advertiser": advertiser, **terms, "ts": self._ts()})
             by_hand = len(advertiser) % 3 == 0
             yield "budgets", len(advertiser) % self.widths["budgets"] if by_hand else None, advertiser.encode(), value
+
+    def _adjustment(self):
+        """An advertiser's ids are few, so many repeat. Some amounts are near its whole total, and some are bad."""
+        advertiser, pick = self._advertiser(), self.random.choice
+        total = self.totals.get(advertiser, 0)
+        number = self.random.randrange(5 + int(time.time() - self.began))
+        amount = pick([-1000 * number] * 4 + [0, "-5", 10**6, -total // 2, -total, -(10**15), 10**15 + 1, -0.5, "--1", None])
+        extra = pick([{}, {}, {"click_id": self._id()}, {"note": pick(ODD_NAMES)}, {"click_id": "", "note": None}, {"note": "n" * 4097}, {"heartbeat": True}])
+        value = self._encode({"adjustment_id": f"r{number}", "advertiser": advertiser, "amount": amount, "ts": self._ts(), **extra})
+        yield "adjustments", len(advertiser) % self.widths["adjustments"], advertiser.encode(), value
 
     def _bad(self):
         """A record that is wrong in one way. Were it taken, its time would make everything after it late."""

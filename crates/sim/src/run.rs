@@ -56,6 +56,8 @@ pub enum Subject {
     Repartition,
     /// A job whose old state goes to archives. Some seeds grow, rescale, or are restored from backups.
     Archive,
+    /// A job whose ledger rejects some records, as billing's does adjustments. Some seeds grow, rescale, or are restored.
+    Rejects,
     /// A job with windows over another job's windows. In some seeds either is rescaled, or the first moves.
     Chain,
     /// Idempotent producers, on shards that soon forget them.
@@ -134,6 +136,7 @@ impl SeededRun {
                     | Subject::Replace
                     | Subject::Repartition
                     | Subject::Archive
+                    | Subject::Rejects
                     | Subject::Chain
                     | Subject::Forwarding
                     | Subject::Grace
@@ -199,6 +202,7 @@ impl SeededRun {
             | Subject::Replace
             | Subject::Repartition
             | Subject::Archive
+            | Subject::Rejects
             | Subject::Chain
             | Subject::Grace
             | Subject::Forwarding => jobs::play(&mut world, self.subject),

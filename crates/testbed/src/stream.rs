@@ -1,4 +1,4 @@
-//! The nine streams of the billing contract, `docs/billing.md`.
+//! The streams of the billing contract, `docs/billing.md`.
 
 use std::fmt;
 
@@ -11,6 +11,8 @@ pub(crate) enum Stream {
     Impressions,
     Clicks,
     Budgets,
+    /// Only some loads have it.
+    Adjustments,
     Charges,
     Cutoffs,
     Spend,
@@ -20,12 +22,14 @@ pub(crate) enum Stream {
 
 impl Stream {
     /// In the order of their discriminants, which index arrays of inputs.
-    pub const INPUTS: [Self; 4] = [Self::Bids, Self::Impressions, Self::Clicks, Self::Budgets];
+    pub const INPUTS: [Self; 5] =
+        [Self::Bids, Self::Impressions, Self::Clicks, Self::Budgets, Self::Adjustments];
     pub const OUTPUTS: [Self; 5] =
         [Self::Charges, Self::Cutoffs, Self::Spend, Self::Unbilled, Self::Rejects];
 
-    pub fn all() -> impl Iterator<Item = Self> {
-        Self::INPUTS.into_iter().chain(Self::OUTPUTS)
+    /// Whether it is one of the three inputs that have heartbeats, and whose order does not matter.
+    pub fn has_events(self) -> bool {
+        matches!(self, Self::Bids | Self::Impressions | Self::Clicks)
     }
 
     pub fn name(self) -> &'static str {
@@ -34,6 +38,7 @@ impl Stream {
             Self::Impressions => "impressions",
             Self::Clicks => "clicks",
             Self::Budgets => "budgets",
+            Self::Adjustments => "adjustments",
             Self::Charges => "charges",
             Self::Cutoffs => "cutoffs",
             Self::Spend => "spend",

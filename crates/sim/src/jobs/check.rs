@@ -6,7 +6,7 @@ use tagline_log::{Tag, WriterId};
 use tagline_metadata::{Job, TaskId};
 
 use super::consumer::Output;
-use super::job::{Entry, Noted, Payment, WINDOW_MS};
+use super::job::{Entry, Noted, Payment, REJECTS, WINDOW_MS};
 use super::replacement::{editions_change_at_one_cut, signed_amount};
 use crate::check::{Verdict, require};
 use crate::world::{Appends, Fences};
@@ -26,6 +26,7 @@ pub(super) fn judge(run: &Run) -> Vec<Breach> {
         (Promise::ExactlyOnce, each_payment_counts_once(run)),
         (Promise::ExactlyOnce, each_window_closes_once_and_complete(run)),
         (Promise::ExactlyOnce, editions_change_at_one_cut(run)),
+        (Promise::ExactlyOnce, each_reject_comes_once(run)),
         (Promise::InputOrder, accounts_follow_their_partitions(run)),
         (Promise::NoZombies, only_the_latest_instance_writes(run)),
     ];
@@ -62,6 +63,17 @@ fn each_window_closes_once_and_complete(run: &Run) -> Verdict {
         require!(count == Some(window.value), "{window:?} should count {count:?}");
     }
     require!(due.is_empty(), "no row came for {:?}", due.first_key_value());
+    Ok(())
+}
+
+fn each_reject_comes_once(run: &Run) -> Verdict {
+    let entries = run.output.entries.values().filter(|_| run.jobs[0].tag(REJECTS, 0).is_some());
+    let rejected = entries.filter(|it| it.0.total % 3 == 0).map(|it| it.0.noted.payment);
+    let mut due = BTreeSet::from_iter(rejected.map(|it| (it.partition, it.number)));
+    for row in run.output.rejects.values() {
+        require!(due.remove(&(row.partition, row.offset)), "{row:?} is wrong, or came twice");
+    }
+    require!(due.is_empty(), "no reject came for {:?}", due.first());
     Ok(())
 }
 

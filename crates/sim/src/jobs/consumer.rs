@@ -7,9 +7,9 @@ use serde::de::DeserializeOwned;
 use tagline_batch::{Batch, Unpacker};
 use tagline_log::{Order, Position, ReadKey, ReadSpec, Session, Slice, Source, Tag, Topology};
 use tagline_metadata::Job;
-use tagline_stream::Window;
+use tagline_stream::{Reject, Window};
 
-use super::job::{ENTRIES, Entry, Payment, WINDOWS};
+use super::job::{ENTRIES, Entry, Payment, REJECTS, WINDOWS};
 use super::tags;
 use crate::Program;
 
@@ -19,6 +19,7 @@ pub(super) struct Output {
     /// Each with the position of its marker.
     pub entries: BTreeMap<(Tag, u64), (Entry, Position)>,
     pub windows: BTreeMap<(Tag, u64), Window<u32, u64>>,
+    pub rejects: BTreeMap<(Tag, u64), Reject>,
 }
 
 impl Output {
@@ -35,6 +36,7 @@ pub(super) struct Consumer {
     session: Session,
     entries: ReadKey,
     windows: ReadKey,
+    rejects: Option<ReadKey>,
     unpacker: Unpacker,
 }
 
@@ -52,27 +54,33 @@ impl Consumer {
         windows: &str,
     ) -> Self {
         let mut session = Session::new(topology, seed);
-        let [entries, windows] = [ENTRIES, windows].map(|stream| {
+        let mut read = |stream| {
             session.read(ReadSpec {
                 order: Order::Ahead,
                 source,
                 ..ReadSpec::new(tags(job, stream))
             })
-        });
+        };
+        let [entries, windows] = [ENTRIES, windows].map(&mut read);
+        let rejects = job.tag(REJECTS, 0).map(|_| read(REJECTS));
         Self {
             output: Output::default(),
             arrivals: Vec::new(),
             session,
             entries,
             windows,
+            rejects,
             unpacker: Unpacker::new(),
         }
     }
 
-    /// Whether both streams account for at least so many payments.
+    /// Whether its streams account for at least so many payments.
     pub fn covers(&self, payments: usize) -> bool {
         let counted: u64 = self.output.windows.values().map(|window| window.value).sum();
-        self.output.entries.len() >= payments && counted >= payments as u64
+        let rejected = || self.output.entries.values().filter_map(|it| it.0.reject()).count();
+        self.output.entries.len() >= payments
+            && counted >= payments as u64
+            && (self.rejects.is_none() || self.output.rejects.len() >= rejected())
     }
 
     fn take(&mut self, read: ReadKey) -> Vec<Slice> {
@@ -105,6 +113,10 @@ impl Program for Consumer {
         for slice in self.take(self.windows) {
             let rows = self.rows(&slice);
             self.output.windows.extend(rows);
+        }
+        for slice in self.rejects.map(|it| self.take(it)).unwrap_or_default() {
+            let rows = self.rows(&slice);
+            self.output.rejects.extend(rows);
         }
         while self.session.poll_event().is_some() {}
         false

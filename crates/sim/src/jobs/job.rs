@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tagline_stream::{
-    Definition, Expiring, Job, Keys, Movable, Out, Partitioner, Process, Sink, Source, State,
-    Table, Time, Timers, Window,
+    Definition, Expiring, Job, Keys, Movable, Out, Partitioner, Process, RecordContents, Reject,
+    Sink, Source, State, Table, Time, Timers, Window,
 };
 
 use super::age::with_deadlines;
@@ -36,6 +36,7 @@ pub(super) const PAYMENTS: &str = "payments";
 pub(super) const COPIES: &str = "copies";
 pub(super) const ENTRIES: &str = "entries";
 pub(super) const WINDOWS: &str = "windows";
+pub(super) const REJECTS: &str = "rejects";
 pub(super) const WINDOW_MS: Time = 250;
 /// How long a payment can be recalled by a later one.
 pub(super) const MEMORY_MS: Time = 400;
@@ -83,6 +84,15 @@ pub(super) struct Entry {
     pub count: u64,
     pub total: u64,
     pub author: usize,
+}
+
+impl Entry {
+    /// With the parameter `rejecting`, the second stage also rejects some payments, by the totals that they make.
+    pub fn reject(&self) -> Option<Reject> {
+        let Payment { partition, number: offset, .. } = self.noted.payment;
+        let reject = || Reject { stream: PAYMENTS.into(), partition, offset, error: "bad".into() };
+        self.total.is_multiple_of(3).then(reject)
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -273,7 +283,7 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
     };
     let by_account = if is_ahead { by_account.ahead() } else { by_account };
     let account_of = |entry: &Entry| entry.noted.payment.account.unwrap_or_default();
-    let entries = match job.param("answering", false) {
+    let mut entries = match job.param("answering", false) {
         true => by_account.process(|state| {
             state.divide_by_key();
             state.answers("statements");
@@ -281,6 +291,12 @@ fn tally(job: &mut Job, partitioner: Option<Partitioner>) {
         }),
         false => by_account.scan("accounts", post),
     };
+    if job.param("rejecting", false) {
+        let rejected;
+        (entries, rejected) = entries.branch(Entry::reject);
+        job.reject(rejected.filter_map(|it| Some((it?, RecordContents::default()))));
+        job.rejects().write(Sink::json(REJECTS));
+    }
     entries.write(Sink::json(ENTRIES).keyed_by(account_of));
 
     let has_window = partitioner.is_none() && !forwards;

@@ -340,8 +340,10 @@ impl Deployment {
         world.run_for(crate::ms(700));
         let again = world.launch(|it, seed| Consumer::new(it, seed, &self.job, Source::Follower));
         expect(world, "followers to serve the output", |world| {
+            let rejects = world.client(self.consumer).output.rejects.len();
             let output = &world.client(again).output;
-            (output.entries.len(), output.windows.len()) == self.progress(world)
+            output.rejects.len() == rejects
+                && (output.entries.len(), output.windows.len()) == self.progress(world)
         })?;
         Ok(std::mem::take(&mut world.client(again).output))
     }

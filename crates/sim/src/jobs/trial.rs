@@ -44,13 +44,17 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         if is_rescaled { subjects[world.rng.random_range(0..subjects.len())] } else { subject };
     let is_rescaled = is_rescaled
         || subject == Subject::Repartition
-        || matches!(subject, Subject::Chain | Subject::Archive) && world.rng.random();
+        || matches!(subject, Subject::Chain | Subject::Archive | Subject::Rejects)
+            && world.rng.random();
     let is_growing = match subject {
         Subject::Age => return super::age::play(world, is_rescaled),
         Subject::Tables => return super::tables::play(world),
         Subject::Backup => return super::live_backup::play(world, is_rescaled),
         Subject::Archive if world.rng.random_ratio(1, 3) => {
             return super::live_backup::play_variant(world, is_rescaled, Some("archiving"));
+        }
+        Subject::Rejects if world.rng.random_ratio(1, 3) => {
+            return super::live_backup::play_variant(world, is_rescaled, Some("rejecting"));
         }
         Subject::State
         | Subject::Forwarding
@@ -75,6 +79,7 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         }
         Subject::Grace => Deployment::planned(world, setup, Some("late"), |_| {}),
         Subject::Archive => Deployment::planned(world, setup, Some("archiving"), |_| {}),
+        Subject::Rejects => Deployment::planned(world, setup, Some("rejecting"), |_| {}),
         _ => Deployment::new(world, setup),
     };
     if matches!(subject, Subject::State | Subject::Grace | Subject::Archive)

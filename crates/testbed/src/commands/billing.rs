@@ -47,9 +47,9 @@ pub struct BenchBilling {
     /// The job's attribution [default: 1m if the job is started here, and otherwise 10m]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     attribution: Option<Duration>,
-    /// The job's grace [default: 10s if the job is started here, and otherwise 1h]
-    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
-    grace: Option<Duration>,
+    /// The job's grace, which may be auto [default: 10s if the job is started here, and otherwise auto]
+    #[arg(long, value_parser = grace, value_name = "TIME")]
+    grace: Option<(Duration, bool)>,
     /// The job's skew
     #[arg(long, default_value = "5s", value_parser = parse_duration, value_name = "TIME")]
     skew: Duration,
@@ -91,6 +91,14 @@ pub struct BenchBilling {
     setup: Setup,
 }
 
+/// The grace that is promised, and whether it is `auto`.
+fn grace(text: &str) -> Result<(Duration, bool), humantime::DurationError> {
+    match text {
+        "auto" => Ok((Params::DEFAULT.grace, true)),
+        _ => Ok((parse_duration(text)?, false)),
+    }
+}
+
 impl BenchBilling {
     /// Runs the benchmark and prints its report.
     pub fn run(self, tagline: &Path) -> Result<bool> {
@@ -109,13 +117,15 @@ impl BenchBilling {
                 .partitions(bids)
                 .is_some();
         let usual = if has_job { Params::DEFAULT } else { Params::BENCHMARK };
+        let (grace, is_grace_auto) = self.grace.unwrap_or((usual.grace, usual.is_grace_auto));
         let load = Load {
             rate: self.rate,
             duration: Duration::from_secs(self.seconds + if self.until_eof { 3600 } else { 0 }),
             seed: self.seed.unwrap_or_else(fresh_seed),
             params: Params {
                 attribution: self.attribution.unwrap_or(usual.attribution),
-                grace: self.grace.unwrap_or(usual.grace),
+                grace,
+                is_grace_auto,
                 skew: self.skew,
                 lateness: self.lateness,
             },

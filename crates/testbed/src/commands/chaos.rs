@@ -69,6 +69,9 @@ pub struct Chaos {
     /// Also rescale the job, up or down, again and again
     #[arg(long, conflicts_with_all = ["zombies", "healing", "links"])]
     rescale: bool,
+    /// Also send adjustments, and cancel some budgets
+    #[arg(long, conflicts_with = "upgrade")]
+    adjustments: bool,
     /// Also write the report, with its timeline of latency, CPU and memory, to this file as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<std::path::PathBuf>,
@@ -127,7 +130,11 @@ impl Chaos {
                 lateness: Duration::from_secs(2),
                 ..Params::BENCHMARK
             },
-            mess: Mess { mixed_producers: true, ..Mess::SOME },
+            mess: Mess {
+                mixed_producers: true,
+                adjustments: if self.adjustments { 0.1 } else { 0.0 },
+                ..Mess::SOME
+            },
         };
         println!(
             "Seed {seed}, {} events/s, {standbys} standbys. The schedule:\n{schedule}",

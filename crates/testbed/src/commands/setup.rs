@@ -118,14 +118,13 @@ impl Setup {
 
     /// Starts the billing job, and returns once its tasks run.
     pub fn start_billing(&self, cli: &Cli, load: &Load) -> Result<()> {
-        let Params { attribution, grace, skew, lateness } = load.params;
-        let params = [
-            ("attribution", attribution),
-            ("grace", grace),
-            ("skew", skew),
-            ("lateness", lateness),
-        ];
-        self.start(cli, "billing", &params.map(|(name, it)| format!("{name}={}ms", it.as_millis())))
+        let Params { attribution, grace, is_grace_auto, skew, lateness } = load.params;
+        let times = [("attribution", attribution), ("skew", skew), ("lateness", lateness)];
+        let times = times.into_iter().chain((!is_grace_auto).then_some(("grace", grace)));
+        let mut params =
+            Vec::from_iter(times.map(|(name, it)| format!("{name}={}ms", it.as_millis())));
+        params.extend((load.mess.adjustments > 0.0).then(|| "adjustments=adjustments".into()));
+        self.start(cli, "billing", &params)
     }
 
     /// The same for any kind of job.

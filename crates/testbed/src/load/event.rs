@@ -99,6 +99,16 @@ pub(crate) struct Click {
     pub impression: Option<Impression>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Adjustment {
+    pub id: Id,
+    pub advertiser: Advertiser,
+    pub amount: i64,
+    pub ts: i64,
+    /// No two records have the same. It is sent as the `note`.
+    pub number: u64,
+}
+
 /// One record of an input stream.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
@@ -106,6 +116,8 @@ pub(crate) enum Event {
     Impression(Impression),
     Click(Click),
     Budget { advertiser: Advertiser, amount: u64, ts: i64 },
+    CancelledBudget { advertiser: Advertiser, ts: i64 },
+    Adjustment(Adjustment),
     Heartbeat { ts: i64 },
     Garbage(Garbage),
 }
@@ -116,7 +128,10 @@ impl Event {
         match *self {
             Self::Bid { ts, .. } | Self::Heartbeat { ts } => Some(ts),
             Self::Impression(Impression { ts, .. }) | Self::Click(Click { ts, .. }) => Some(ts),
-            Self::Budget { .. } | Self::Garbage(_) => None,
+            Self::Budget { .. }
+            | Self::CancelledBudget { .. }
+            | Self::Adjustment(_)
+            | Self::Garbage(_) => None,
         }
     }
 }
@@ -166,6 +181,19 @@ impl Encoder {
                 self.key.extend(advertisers.name(advertiser).bytes());
                 self.text(r#"{"advertiser":"#, advertisers.name(advertiser));
                 self.number(r#","budget":"#, amount);
+                self.end(ts);
+            }
+            Event::CancelledBudget { advertiser, ts } => {
+                self.key.extend(advertisers.name(advertiser).bytes());
+                self.text(r#"{"cancel":true,"advertiser":"#, advertisers.name(advertiser));
+                self.end(ts);
+            }
+            Event::Adjustment(Adjustment { id, advertiser, amount, ts, number }) => {
+                self.key.extend(advertisers.name(advertiser).bytes());
+                self.text(r#"{"adjustment_id":"#, id.digits());
+                self.text(r#","advertiser":"#, advertisers.name(advertiser));
+                self.text(r#","note":"#, number.to_string());
+                self.value.extend(format!(r#","amount":{amount}"#).bytes());
                 self.end(ts);
             }
             Event::Heartbeat { ts } => {

@@ -12,7 +12,10 @@ mod script;
 
 use std::time::Duration;
 
-pub(crate) use event::{Advertiser, Advertisers, Click, Encoder, Event, Id, Impression};
+use crate::stream::Stream;
+pub(crate) use event::{
+    Adjustment, Advertiser, Advertisers, Click, Encoder, Event, Id, Impression,
+};
 pub(crate) use habits::Habits;
 pub(crate) use script::Script;
 
@@ -30,11 +33,26 @@ pub(crate) struct Load {
     pub mess: Mess,
 }
 
+impl Load {
+    /// The streams that it sends to.
+    pub fn inputs(&self) -> impl Iterator<Item = Stream> + use<> {
+        let has_adjustments = self.mess.adjustments > 0.0;
+        Stream::INPUTS.into_iter().filter(move |&it| it != Stream::Adjustments || has_adjustments)
+    }
+
+    /// Those, and the job's outputs.
+    pub fn streams(&self) -> impl Iterator<Item = Stream> + use<> {
+        self.inputs().chain(Stream::OUTPUTS)
+    }
+}
+
 /// The job's parameters of these names. Its `partitioner` must be `murmur2`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Params {
     pub attribution: Duration,
+    /// Under `auto`, the part that is promised however full the disks are.
     pub grace: Duration,
+    pub is_grace_auto: bool,
     pub skew: Duration,
     pub lateness: Duration,
 }
@@ -44,6 +62,7 @@ impl Params {
     pub const DEFAULT: Self = Self {
         attribution: Duration::from_secs(600),
         grace: Duration::from_secs(3600),
+        is_grace_auto: true,
         skew: Duration::from_secs(5),
         lateness: Duration::from_secs(5),
     };
@@ -51,6 +70,7 @@ impl Params {
     pub const BENCHMARK: Self = Self {
         attribution: Duration::from_secs(60),
         grace: Duration::from_secs(10),
+        is_grace_auto: false,
         ..Self::DEFAULT
     };
 
@@ -61,7 +81,8 @@ impl Params {
 
     /// How long after an unmatched click a job that keeps up must have written its row.
     pub fn settling_time(&self) -> Duration {
-        self.grace + self.grace / 20 + Duration::from_secs(30)
+        let grace = if self.is_grace_auto { Duration::from_secs(24 * 3600) } else { self.grace };
+        grace + grace / 20 + Duration::from_secs(30)
     }
 
     /// The impression that a click matches by rule 1.
@@ -87,6 +108,9 @@ pub(crate) struct Mess {
     /// Malformed records for each click
     #[arg(long, default_value_t = 0.0, value_parser = share, value_name = "SHARE")]
     pub garbage: f64,
+    /// Adjustments for each click, of which some repeat and some must be rejected. One budget in ten is then cancelled
+    #[arg(long, default_value_t = 0.0, value_parser = share, value_name = "SHARE")]
+    pub adjustments: f64,
     /// Send every impression and click to another partition than the job expects
     #[arg(long)]
     pub misplace: bool,
@@ -103,6 +127,7 @@ impl Mess {
         duplicates: 0.03,
         orphans: 0.01,
         garbage: 0.02,
+        adjustments: 0.0,
         misplace: false,
         mixed_producers: false,
     };

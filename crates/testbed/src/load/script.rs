@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::garbage::{Flaw, Garbage};
 use super::habits::Placement;
-use super::{Advertisers, Click, Event, Habits, Id, Impression, Load, WINDOW_MS};
+use super::{Adjustment, Advertisers, Click, Event, Habits, Id, Impression, Load, WINDOW_MS};
 use crate::kafka::partition_of;
 use crate::stream::Stream;
 
@@ -58,6 +58,8 @@ enum Purpose {
     Budget,
     Garbage,
     Heartbeat,
+    Adjustment,
+    AdjustmentId,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +78,7 @@ enum ClickKind {
 pub(crate) struct Script {
     load: Load,
     start_ms: i64,
-    partitions: [u32; 4],
+    partitions: [u32; 5],
     /// How many producers take turns to send a beat's bids.
     producers: u64,
     advertisers: Arc<Advertisers>,
@@ -94,7 +96,7 @@ pub(crate) struct Script {
 
 impl Script {
     /// `partitions` is by [`Stream::INPUTS`], and `start_ms` is the first beat's Unix time.
-    pub fn new(load: Load, partitions: [u32; 4], start_ms: i64) -> Self {
+    pub fn new(load: Load, partitions: [u32; 5], start_ms: i64) -> Self {
         let beats_per_second = load.rate as f64 / EVENTS_PER_BEAT as f64;
         let in_beats = |seconds: f64| ((seconds * beats_per_second) as u64).next_multiple_of(LANES);
         let place = |lane: usize| lane as f64 / (LANES - 1) as f64;
@@ -216,7 +218,7 @@ impl Script {
             let latest = (0..self.producers).map(|it| self.clock(beat, it)).fold(ts, i64::max);
             let margin = self.load.params.skew + self.load.params.lateness;
             let ts = (latest / WINDOW_MS + 1) * WINDOW_MS + margin.as_millis() as i64;
-            if stream != Stream::Budgets {
+            if stream.has_events() {
                 (0..partitions).for_each(|partition| emit(partition, &Event::Heartbeat { ts }));
             }
             return;
@@ -235,9 +237,10 @@ impl Script {
                 let partition = placement.partition(click.impression_id, click.id, partitions);
                 emit(partition, &Event::Click(click));
             }
+            Stream::Adjustments => self.adjustments(beat, &mut emit),
             _ => self.budgets(beat, &mut emit),
         }
-        if stream != Stream::Budgets {
+        if stream.has_events() {
             // One a second on each partition, since a quiet one would hold every window open.
             for turn in self.turns(beat, partitions.into()) {
                 let own = self.clock(beat, draw(self.load.seed, Purpose::Heartbeat, beat));
@@ -385,7 +388,29 @@ impl Script {
             *count += 1;
             let name = self.advertisers.name(advertiser).as_bytes();
             let partition = partition_of(name, self.partitions(Stream::Budgets));
-            emit(partition, &Event::Budget { advertiser, amount, ts: self.ts(beat) });
+            let ts = self.ts(beat);
+            match self.load.mess.adjustments > 0.0 && dice.random_ratio(1, 10) {
+                true => emit(partition, &Event::CancelledBudget { advertiser, ts }),
+                false => emit(partition, &Event::Budget { advertiser, amount, ts }),
+            }
+        }
+    }
+
+    /// Each id comes about twice, and now and then with another amount. Most are refunds of a few clicks.
+    fn adjustments(&self, beat: u64, emit: &mut impl FnMut(u32, &Event)) {
+        for number in self.turns(beat, self.load.mess.adjustments * self.beats_per_second) {
+            let mut dice = self.dice(Purpose::Adjustment, number);
+            let id_number = (number / 2).saturating_sub(dice.random_range(0..8));
+            let mut of_id = self.dice(Purpose::AdjustmentId, id_number);
+            let (id, advertiser) = (Id(of_id.random()), self.advertisers.pick(&mut of_id));
+            let (most, dice) = (
+                CPC_MICROS.end as i64,
+                if dice.random_ratio(1, 5) { &mut dice } else { &mut of_id },
+            );
+            let (amount, ts) = (dice.random_range(-2 * most..most), self.ts(beat));
+            let name = self.advertisers.name(advertiser).as_bytes();
+            let partition = partition_of(name, self.partitions(Stream::Adjustments));
+            emit(partition, &Event::Adjustment(Adjustment { id, advertiser, amount, ts, number }));
         }
     }
 

@@ -26,7 +26,7 @@ pub(crate) struct Receipt {
 pub(super) struct Arrivals {
     lateness_ms: i64,
     /// The next offset and the watermark of each input partition.
-    ends: [Vec<(u64, i64)>; 4],
+    ends: [Vec<(u64, i64)>; 5],
     /// Receipts that wait for those of earlier offsets.
     ahead: BTreeMap<(Stream, u32, u64), Receipt>,
     /// For each beat, its records that were played less those whose place is known. Zeros are left
@@ -35,7 +35,7 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn new(partitions: [usize; 4], lateness: Duration) -> Self {
+    pub fn new(partitions: [usize; 5], lateness: Duration) -> Self {
         Self {
             lateness_ms: lateness.as_millis() as i64,
             ends: partitions.map(|count| vec![(0, NONE); count]),

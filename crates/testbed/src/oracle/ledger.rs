@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::rows::{Charge, Cutoff};
+use super::rows::Cutoff;
 use super::{Rule, Timings, Violation, require};
 use crate::load::{Advertiser, Advertisers};
 
@@ -66,23 +66,35 @@ impl Ledgers {
         ledger.budgets.push_back(Budget { amount, due, after_seq: ledger.last().seq });
     }
 
-    pub fn charged(
+    /// A cancellation replaces a budget as one that is never reached would.
+    pub fn cancellation_sent(&mut self, due: Duration, advertiser: Advertiser) {
+        self.budget_sent(due, advertiser, u64::MAX);
+    }
+
+    /// The last `seq` and `total` that have been read.
+    pub fn balance(&self, advertiser: Advertiser) -> (u64, u64) {
+        let Entry { seq, total, .. } = self.0[advertiser].last();
+        (seq, total)
+    }
+
+    /// Takes a row of `charges`, by its `seq`, `amount` and `total`.
+    pub fn entered(
         &mut self,
-        row: &Charge,
+        (seq, amount, total): (u64, i128, u64),
         advertiser: Advertiser,
         due: Duration,
         timings: &mut Timings,
     ) -> Result<(), Violation> {
         let ledger = &mut self.0[advertiser];
         let last = ledger.last();
-        require!(row.seq > last.seq, Order, "it follows seq {}", last.seq);
+        require!(seq > last.seq, Order, "it follows seq {}", last.seq);
         if ledger.budgets.is_empty() {
             ledger.entries.clear();
         }
-        ledger.entries.push_back(Entry { seq: row.seq, total: row.total, due });
-        require!(row.seq - 1 == last.seq, Order, "it follows seq {}", last.seq);
-        let sum = last.total.checked_add(row.amount);
-        require!(sum == Some(row.total), Ledger, "the total before it was {}", last.total);
+        ledger.entries.push_back(Entry { seq, total, due });
+        require!(seq - 1 == last.seq, Order, "it follows seq {}", last.seq);
+        let sum = i128::from(last.total) + amount;
+        require!(sum == total.into(), Ledger, "the total before it was {}", last.total);
         ledger.judge_waiting(timings)
     }
 
@@ -159,8 +171,9 @@ impl Ledger {
     }
 
     fn unfired(&self, budget: &Budget, Entry { seq, total, .. }: Entry) -> Option<String> {
-        let amount = budget.amount;
-        (total >= amount)
+        // It may have taken effect only after a refund.
+        let (amount, mut later) = (budget.amount, self.entries.iter().filter(|it| it.seq > seq));
+        (total >= amount && later.all(|it| it.total >= amount))
             .then(|| format!("budget {amount} was reached by seq {seq}, and never fired"))
     }
 

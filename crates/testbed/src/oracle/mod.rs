@@ -5,6 +5,7 @@
 //! is told what was sent and what was read, and objects to whatever no lawful job could have
 //! written by then. It does no I/O, and forgets an event once its outcome is settled.
 
+mod adjustments;
 mod arrivals;
 mod clicks;
 mod holding;
@@ -24,12 +25,13 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use self::adjustments::Adjustments;
 use self::arrivals::Arrivals;
 pub(crate) use self::arrivals::Receipt;
 use self::clicks::{Clicks, Sent};
 use self::holding::{Holding, Unmatched};
 use self::ledger::Ledgers;
-use self::rows::{Charge, Cutoff, Reason, Reject, Spend, Unbilled, parse};
+use self::rows::{Adjusted, Charge, Cutoff, Reason, Reject, Spend, Unbilled, parse};
 pub(crate) use self::timings::{Latencies, Struck, Summary, Timings};
 use self::watermarks::Watermarks;
 use self::windows::{Counts, Windows};
@@ -49,7 +51,7 @@ pub(crate) enum Rule {
     Outcome,
     /// Rules 2 and 3: an impression's and an advertiser's rows come in order.
     Order,
-    /// Rule 3: `total` is the running sum.
+    /// Rules 3 and 9: `total` is the running sum, and each adjustment counts once.
     Ledger,
     /// Rule 4.
     Cutoff,
@@ -155,6 +157,7 @@ pub(crate) struct Oracle {
     /// Unmatched clicks that were due from this time on need not have their rows by the end.
     pub held_from: Duration,
     ledgers: Ledgers,
+    adjustments: Adjustments,
     windows: Windows,
     /// The stream, partition and offset of each bad record that has no `rejects` row yet.
     garbage: BTreeSet<(Stream, u32, u64)>,
@@ -181,6 +184,7 @@ impl Oracle {
             holding: Holding::new(params, script.ts(0)),
             held_from: Duration::MAX,
             ledgers: Ledgers::new(),
+            adjustments: Adjustments::default(),
             windows: Windows::default(),
             garbage: BTreeSet::new(),
             has_all_input: false,
@@ -197,13 +201,13 @@ impl Oracle {
     pub fn play(&mut self, script: &mut Script, beat: u64) {
         let (due, is_mixed) = (script.due(beat), script.load().mess.mixed_producers);
         let mut clicked = None;
-        for stream in Stream::INPUTS {
+        for stream in script.load().inputs() {
             script.play(beat, stream, |partition, event| {
                 if let Event::Click(click) = event {
                     clicked = Some((*click, partition));
                 }
                 self.sent(due, stream, partition, event);
-                match is_mixed && stream != Stream::Budgets {
+                match is_mixed && stream.has_events() {
                     true => self.arrivals.expect(beat),
                     false => self.logged(stream, partition, event),
                 }
@@ -232,7 +236,10 @@ impl Oracle {
             Event::Budget { advertiser, amount, .. } => {
                 self.ledgers.budget_sent(due, advertiser, amount);
             }
-            Event::Heartbeat { .. } | Event::Garbage(_) => {}
+            Event::CancelledBudget { advertiser, .. } => {
+                self.ledgers.cancellation_sent(due, advertiser)
+            }
+            Event::Adjustment(_) | Event::Heartbeat { .. } | Event::Garbage(_) => {}
         }
         event.ts().into_iter().for_each(|ts| self.watermarks.advance(due, stream, partition, ts));
     }
@@ -263,7 +270,10 @@ impl Oracle {
             }
             Event::Click(click) => self.holding.click_logged(&click, met),
             Event::Garbage(_) => drop(self.garbage.insert((stream, partition, offset))),
-            Event::Budget { .. } | Event::Heartbeat { .. } => {}
+            Event::Adjustment(it) => {
+                self.adjustments.sent(it, (partition, offset), self.ledgers.balance(it.advertiser))
+            }
+            Event::Budget { .. } | Event::CancelledBudget { .. } | Event::Heartbeat { .. } => {}
         }
     }
 
@@ -306,6 +316,9 @@ impl Oracle {
                 self.time_spend(advertiser, window_start);
                 return Ok(());
             }
+            Review::Reject(Stream::Adjustments, partition, offset) => {
+                return self.adjustments.rejected((partition, offset));
+            }
             Review::Reject(stream, partition, offset) => {
                 let was_owed = self.garbage.remove(&(stream, partition, offset));
                 require!(
@@ -338,6 +351,7 @@ impl Oracle {
         let may_hold = |it: &Click| it.due >= self.held_from && self.holding.may_stay_unmatched(it);
         (self.clicks.missing(may_hold))
             .chain(self.ledgers.missing(&self.advertisers))
+            .chain(self.adjustments.missing())
             .chain(self.windows.missing(&self.advertisers))
             .chain(rejects)
     }
@@ -377,12 +391,20 @@ impl Oracle {
         value: &[u8],
     ) -> Result<(), Violation> {
         self.rows.charges += 1;
-        let row: Charge = parse(value)?;
+        let row: Charge = match parse(value) {
+            Ok(row) => row,
+            Err(fault) => return self.adjusted(at, key, &parse(value).or(Err(fault))?),
+        };
         let advertiser = self.advertiser(key, &row.advertiser)?;
         // The ledger goes on from a wrong charge, so that one mistake is not found in every row.
         let pair = self.clicks.charged(&row, advertiser);
         let due = pair.as_ref().map_or(at, |(sent, impression)| sent.click.due.max(impression.due));
-        let entered = self.ledgers.charged(&row, advertiser, due, &mut self.timings);
+        let entered = self.ledgers.entered(
+            (row.seq, row.amount.into(), row.total),
+            advertiser,
+            due,
+            &mut self.timings,
+        );
         let ((sent, impression), amount) = (pair?, row.amount);
         self.windows.count(advertiser, row.ts, Counts::charge(amount));
         self.reviews.push_back((self.beat, Review::Charge { sent, advertiser, amount }));
@@ -393,6 +415,17 @@ impl Oracle {
             }
         }
         entered
+    }
+
+    fn adjusted(&mut self, at: Duration, key: &[u8], row: &Adjusted) -> Result<(), Violation> {
+        let advertiser = self.advertiser(key, &row.advertiser)?;
+        let entered = self.ledgers.entered(
+            (row.seq, row.amount.into(), row.total),
+            advertiser,
+            at,
+            &mut self.timings,
+        );
+        self.adjustments.applied(row, advertiser).and(entered)
     }
 
     fn cutoff(&mut self, at: Duration, key: &[u8], value: &[u8]) -> Result<(), Violation> {

@@ -20,6 +20,19 @@ pub(super) struct Charge<'a> {
     pub ts: i64,
 }
 
+/// A row of `charges` that an adjustment has made.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Adjusted {
+    pub adjustment_id: String,
+    pub advertiser: String,
+    pub amount: i64,
+    pub seq: u64,
+    pub total: u64,
+    pub ts: i64,
+    pub note: String,
+}
+
 #[derive(Deserialize)]
 pub(super) struct Cutoff {
     pub advertiser: String,

@@ -15,10 +15,10 @@ const MESS: Mess = Mess { late: 0.1, duplicates: 0.1, orphans: 0.05, garbage: 0.
 
 fn script_of(seed: u64, mess: Mess, partitions: u32) -> Script {
     let [attribution, grace, skew, lateness] = [6000, 10_000, 500, 1000].map(Duration::from_millis);
-    let params = Params { attribution, grace, skew, lateness };
+    let params = Params { attribution, grace, is_grace_auto: false, skew, lateness };
     let load =
         Load { rate: 50 * BEATS_PER_SECOND, duration: Duration::from_secs(70), seed, params, mess };
-    Script::new(load, [partitions; 4], 1_800_000_030_000)
+    Script::new(load, [partitions; 5], 1_800_000_030_000)
 }
 
 fn script(seed: u64) -> Script {
@@ -42,7 +42,7 @@ fn judge_with(
     rows.sort_by_key(|row| row.beat);
     let is_mixed = script.load().mess.mixed_producers;
     let mut receipts = if is_mixed { model::log(&script) } else { VecDeque::new() };
-    receipts.retain(|receipt| receipt.stream != Stream::Budgets);
+    receipts.retain(|receipt| receipt.stream.has_events());
     receipts.iter_mut().for_each(|receipt| receipt.at += Duration::from_secs(1));
     forge_receipts(&mut receipts);
     let (mut oracle, mut beats) = (Oracle::new(&script), (0..=script.last_beat()).peekable());
@@ -169,6 +169,36 @@ fn a_row_of_late_charges_is_punctual_even_if_it_is_read_before_them() {
 }
 
 #[test]
+fn adjustments_and_cancelled_budgets_pass_and_each_mistake_with_one_is_caught() {
+    let script = script_of(1, Mess { adjustments: 0.25, ..MESS }, 2);
+    let right = Job::run(&script, Conduct::Keeps);
+    for late in Stream::OUTPUTS {
+        let mut rows = right.clone();
+        rows.iter_mut().filter(|row| row.stream == late).for_each(|row| row.beat += 200);
+        let findings = judge(script.clone(), rows).findings;
+        assert_eq!(findings.count, 0, "{late}: {findings:#?}");
+    }
+    let is_adjustment =
+        |row: &Value| row["adjustment_id"].is_string() || row["stream"] == "adjustments";
+    let caught = |rule, stream, mistake: &dyn Fn(&mut Vec<Row>, usize)| {
+        caught_in(script.clone(), &right, rule, stream, is_adjustment, mistake);
+    };
+    caught(Rule::Ledger, Stream::Charges, &double);
+    caught(Rule::Ledger, Stream::Charges, &add_one("total"));
+    caught(Rule::Ledger, Stream::Charges, &add_one("ts"));
+    caught(Rule::Reject, Stream::Rejects, &lose);
+    caught(Rule::Reject, Stream::Rejects, &double);
+    for (conduct, rule) in [
+        (Conduct::ForgetsAdjustments, Rule::Ledger),
+        (Conduct::RefusesRefunds, Rule::Ledger),
+        (Conduct::RejectsRepeats, Rule::Reject),
+    ] {
+        let findings = judge(script.clone(), Job::run(&script, conduct)).findings;
+        assert!(findings.of(rule).count() > 0, "{conduct:?}: {findings:#?}");
+    }
+}
+
+#[test]
 fn a_lost_charge_is_caught() {
     caught(Rule::Outcome, Stream::Charges, any, lose);
 }
@@ -232,7 +262,7 @@ fn unbilled_rows_that_are_lost_doubled_or_hasty_are_caught() {
 fn a_click_that_is_given_up_by_its_age_alone_is_caught() {
     let mut load = script(1).load().clone();
     load.params.lateness = 2 * load.params.grace;
-    let findings = judge(Script::new(load, [1; 4], script(1).ts(0)), RIGHT.clone()).findings;
+    let findings = judge(Script::new(load, [1; 5], script(1).ts(0)), RIGHT.clone()).findings;
     assert!(
         findings.of(Rule::Outcome).any(|it| it.what.contains("has not passed")),
         "{findings:#?}"

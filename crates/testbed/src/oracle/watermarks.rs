@@ -19,7 +19,7 @@ pub(super) struct Watermarks {
 }
 
 impl Watermarks {
-    pub fn new([bids, impressions, clicks, _]: [usize; 4], lateness: Duration) -> Self {
+    pub fn new([bids, impressions, clicks, ..]: [usize; 5], lateness: Duration) -> Self {
         let partitions = [bids, impressions, clicks].map(|count| vec![NONE; count]);
         Self { lateness_ms: lateness.as_millis() as i64, partitions, closings: Vec::new() }
     }

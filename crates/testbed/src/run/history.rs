@@ -66,7 +66,7 @@ impl History {
     /// Returns how many records were read again. Inputs past their retention are left out.
     pub fn audit(&self, script: &Script, directory: &Directory, findings: &mut Findings) -> u64 {
         let mut count = 0;
-        for stream in Stream::all() {
+        for stream in script.load().streams() {
             let noted = self.prints.get(&stream).cloned();
             let (rule, before) = if Stream::INPUTS.contains(&stream) {
                 (

@@ -79,7 +79,7 @@ impl Plan {
 
     /// Whether a stream is sent by mixed producers.
     fn mixes(&self, stream: Stream) -> bool {
-        self.load.mess.mixed_producers && stream != Stream::Budgets
+        self.load.mess.mixed_producers && stream.has_events()
     }
 
     fn judges(&self) -> bool {
@@ -140,9 +140,12 @@ impl LoadRun {
     /// Starts sending to the brokers at `bootstrap`, where the job must be running on empty
     /// streams.
     pub fn start(bootstrap: &str, plan: Plan) -> Result<Self> {
-        let directory =
-            Directory::open_as(plan.login.clone(), bootstrap, Stream::all().map(Stream::name))?;
-        for stream in Stream::all() {
+        let directory = Directory::open_as(
+            plan.login.clone(),
+            bootstrap,
+            plan.load.streams().map(Stream::name),
+        )?;
+        for stream in plan.load.streams() {
             let ends = kafka::offsets(&directory, stream.name(), Edge::Latest)?;
             ensure!(
                 ends.iter().all(|&end| end == 0),

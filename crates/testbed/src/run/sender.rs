@@ -105,7 +105,7 @@ impl Sender {
     pub fn all(plan: &Plan, directory: &Directory) -> Result<Vec<Self>> {
         let share = plan.spread.map_or(Share { index: 1, senders: 1 }, |(share, _)| share);
         let mut senders = Vec::new();
-        for stream in Stream::INPUTS.into_iter().filter(|&it| !share.judges() && !plan.mixes(it)) {
+        for stream in plan.load.inputs().filter(|&it| !share.judges() && !plan.mixes(it)) {
             let linger = plan.lingers.of(stream);
             let percent = match stream {
                 Stream::Bids => 70,
@@ -115,7 +115,7 @@ impl Sender {
             };
             let rate = plan.load.rate * percent / 100 / u64::from(share.senders);
             let mut threads = (rate / EVENTS_PER_THREAD + 1) as u32;
-            let fleet = plan.producers.filter(|_| stream != Stream::Budgets);
+            let fleet = plan.producers.filter(|_| stream.has_events());
             if let Some(size) = fleet {
                 threads = threads.max(size.div_ceil(PRODUCERS_PER_THREAD)).min(size);
             }

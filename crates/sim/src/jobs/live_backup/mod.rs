@@ -33,7 +33,7 @@ pub(crate) fn play(world: &mut World, is_rescaled: bool) -> Result<Vec<Breach>, 
     play_variant(world, is_rescaled, None)
 }
 
-/// The same for a variant of the job whose state goes by age, if one is named.
+/// The same for a variant of the job, if one is named. Its state then ages.
 pub(super) fn play_variant(
     world: &mut World,
     is_rescaled: bool,

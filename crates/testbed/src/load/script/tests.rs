@@ -5,9 +5,9 @@ use crate::load::{Encoder, Mess, Params};
 
 fn script(seed: u64, mess: Mess) -> Script {
     let [duration, attribution, grace] = [20, 10, 3].map(Duration::from_secs);
-    let params = Params { attribution, grace, ..Params::DEFAULT };
+    let params = Params { attribution, grace, ..Params::BENCHMARK };
     let load = Load { rate: 10_000, duration, seed, params, mess };
-    Script::new(load, [3, 4, 4, 2], 1_800_000_000_000)
+    Script::new(load, [3, 4, 4, 2, 0], 1_800_000_000_000)
 }
 
 fn events(mut script: Script, stream: Stream) -> Vec<Event> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
-use crate::load::{Advertiser, Click, Event, Id, Impression, Script, WINDOW_MS};
+use crate::load::{Adjustment, Advertiser, Click, Event, Id, Impression, Script, WINDOW_MS};
 use crate::oracle::Receipt;
 use crate::stream::Stream;
 
@@ -26,7 +26,7 @@ pub fn log(script: &Script) -> VecDeque<Receipt> {
         for stream in Stream::INPUTS {
             playing.play(beat, stream, |partition, &event| {
                 let at = match stream {
-                    Stream::Budgets => script.due(beat),
+                    Stream::Budgets | Stream::Adjustments => script.due(beat),
                     _ if !script.load().mess.mixed_producers => script.due(beat),
                     _ => script.sent_at(beat, script.producer_of(beat, &event)) + wait,
                 };
@@ -57,6 +57,12 @@ pub enum Conduct {
     IgnoresAgeOfClicks,
     /// It joins only within a partition.
     TrustsPlacement,
+    /// It applies an adjustment each time that it comes.
+    ForgetsAdjustments,
+    /// It rejects every negative adjustment.
+    RefusesRefunds,
+    /// It rejects a repeat that has the same amount.
+    RejectsRepeats,
 }
 
 /// An impression id, and the partition in which it is joined.
@@ -72,6 +78,7 @@ pub struct Job<'a> {
     /// Clicks whose rows are not written yet, each with its reason once that is known.
     waiting: BTreeMap<Key, VecDeque<(Click, Option<&'static str>)>>,
     ledgers: BTreeMap<Advertiser, (u64, u64, Option<u64>)>,
+    adjustments: BTreeMap<(Advertiser, u64), i64>,
     windows: BTreeMap<(i64, Advertiser), [u64; 4]>,
     closed: i64,
     rows: Vec<Row>,
@@ -88,6 +95,7 @@ impl<'a> Job<'a> {
             impressions: BTreeMap::new(),
             waiting: BTreeMap::new(),
             ledgers: BTreeMap::new(),
+            adjustments: BTreeMap::new(),
             windows: BTreeMap::new(),
             closed: 0,
             rows: Vec::new(),
@@ -132,7 +140,9 @@ impl<'a> Job<'a> {
                 self.ledgers.entry(advertiser).or_default().2 = Some(amount);
                 self.fire(advertiser);
             }
-            Event::Garbage(_) => self.write(
+            Event::CancelledBudget { advertiser, .. } => self.ledgers.entry(advertiser).or_default().2 = None,
+            Event::Adjustment(it) if self.accept(&it) => {}
+            Event::Garbage(_) | Event::Adjustment(_) => self.write(
                 Stream::Rejects,
                 json!({"stream": stream.name(), "partition": partition, "offset": offset, "error": "bad"}),
             ),
@@ -207,6 +217,27 @@ impl<'a> Job<'a> {
         self.counts(advertiser, click.ts)[2] += 1;
         self.counts(advertiser, click.ts)[3] += cpc;
         self.fire(advertiser);
+    }
+
+    fn accept(&mut self, &Adjustment { id, advertiser, amount, ts, number }: &Adjustment) -> bool {
+        let applied = self.adjustments.get(&(advertiser, id.0));
+        if let Some(&applied) = applied.filter(|_| self.conduct != Conduct::ForgetsAdjustments) {
+            return applied == amount && self.conduct != Conduct::RejectsRepeats;
+        }
+        let (seq, total, _) = self.ledgers.entry(advertiser).or_default();
+        let is_allowed = amount >= 0 || self.conduct != Conduct::RefusesRefunds;
+        let Some(sum) = total.checked_add_signed(amount).filter(|_| is_allowed) else {
+            return false;
+        };
+        (*seq, *total) = (*seq + 1, sum);
+        let row = json!({
+            "adjustment_id": id.to_string(), "advertiser": self.script.advertisers().name(advertiser),
+            "amount": amount, "seq": seq, "total": total, "ts": ts, "note": number.to_string(),
+        });
+        self.adjustments.insert((advertiser, id.0), amount);
+        self.write(Stream::Charges, row);
+        self.fire(advertiser);
+        true
     }
 
     fn fire(&mut self, advertiser: Advertiser) {
