@@ -15,25 +15,43 @@ from local_cluster import ROOT, TAGLINE, wait_for
 from servers import PASSWORD
 
 
-class SinkTest(SinkFixture):
-    def test_the_guide_prints_what_it_says_and_its_table_takes_any_charge(self) -> None:
-        guide = (ROOT / "docs/charges-into-postgres.md").read_text()
-        script = "".join(re.findall(r"```sh\n(.*?)```", guide, re.DOTALL))
+class GuideFixture(SinkFixture):
+    def follow_guides(self, *names: str) -> None:
+        """Runs their commands in one shell. Its output must have each of their blocks of text, in which `...` stands for anything on a line."""
+        guides = "".join((ROOT / f"docs/{name}.md").read_text() for name in names)
+        script = "".join(re.findall(r"```sh\n(.*?)```", guides, re.DOTALL))
         path = f"{Path(TAGLINE).parent}:{self.cluster.environment['PATH']}"
         environment = self.cluster.environment | {"DATABASE_URL": self.postgres.url(), "PATH": path}
-        output = subprocess.check_output(["bash", "-euc", script], env=environment, text=True, timeout=90)
-        (expected,) = re.findall(r"```text\n(.*?)```", guide, re.DOTALL)
-        self.assertIn(" ".join(expected.split()), " ".join(output.split()))
+        output = subprocess.check_output(["bash", "-euc", script], env=environment, text=True, timeout=90 * len(names))
+        for expected in re.findall(r"```text\n(.*?)```", guides, re.DOTALL):
+            self.assertRegex(output, r"\s+".join(".*".join(map(re.escape, word.split("..."))) for word in expected.split()))
+
+
+class MonthTest(GuideFixture):
+    """It makes the tables of the other guide, so it has a database of its own."""
+
+    def test_the_guide_to_a_months_close_prints_what_it_says(self) -> None:
+        self.follow_guides("charges-into-postgres", "closing-a-month")
+
+
+class SinkTest(GuideFixture):
+    def test_the_guide_prints_what_it_says_and_its_table_takes_any_charge(self) -> None:
+        self.follow_guides("charges-into-postgres")
+        for table in ("charges", "unbilled", "outcomes"):
+            plan = str(self.postgres.sql(f"EXPLAIN SELECT * FROM {table} WHERE click_id = 'c1'"))
+            self.assertTrue("click_id_idx" in plan and "Seq Scan" not in plan, plan)
 
         self.name = "invoices"
-        ids = ["a\0", r"a\u0000", "a", r"\x61", r"\xZZ", '"\t\n', "é\U0001f600", "".join(map(chr, random.Random(1).choices(range(32), k=500)))]
+        ids = ["a\0", r"a\u0000", "a", r"\x61", r"\xZZ", '"\t\n', "é\U0001f600", "".join(map(chr, random.Random(1).choices(range(32), k=500))),
+               "a␀0", "a␀", "\0" * 500]
         for is_escaped in (False, True):
             events = [{"click_id": it, "impression_id": f"{it}{is_escaped}", "advertiser": it, "cpc": 10**9, "ts": int(time.time() * 1000)} for it in ids]
             for stream in ("impressions", "clicks"):
                 self.cluster.run("stream", "write", stream, *(json.dumps(it, ensure_ascii=is_escaped) for it in events))
-        self.expect([(2, len(ids) + 1)], "(SELECT n, count(*) FROM (SELECT count(*) n FROM charges GROUP BY account) t GROUP BY 1) t")
-        stored = self.postgres.sql("SELECT advertiser, click_id FROM charges WHERE account <> 'acme'")
-        self.assertCountEqual(stored, [(it, it) for it in ids] * 2)
+        self.expect([(2, len(ids) + 1)], "(SELECT n, count(*) FROM (SELECT count(*) n FROM charges GROUP BY advertiser) t GROUP BY 1) t")
+        stored = self.postgres.sql("SELECT advertiser, click_id FROM charges WHERE advertiser <> 'acme'")
+        unescaped = [tuple(re.sub("␀(.)", lambda found: found[1].replace("0", "\0"), it) for it in row) for row in stored]
+        self.assertCountEqual(unescaped, [(it, it) for it in ids] * 2)
 
     def test_fields_go_to_columns_of_any_type(self) -> None:
         self.prepare("kinds", "id serial, t text, n numeric, ok boolean, at timestamptz, doc jsonb, tags text[], d int DEFAULT 5, "

@@ -84,12 +84,18 @@ impl Target {
         let column = |row: &tokio_postgres::Row| {
             let name: String = row.get(0);
             let is_key = key.iter().any(|it| as_identifier(it) == name);
+            let type_name: String = row.get(11);
+            let is_escaped =
+                type_name.trim_end_matches("[]").rsplit('.').next() == Some("escaped_text");
             Column {
                 is_key,
                 rules: Rules::Present,
-                type_name: row.get(11),
+                type_name,
                 name,
-                kind: kind(row.get(1), row.get(9)),
+                kind: match kind(row.get(1), row.get(9)) {
+                    Kind::Other if is_escaped => Kind::EscapedText,
+                    kind => kind,
+                },
                 is_array: row.get(2),
                 has_default: row.get(3),
                 is_fixed: row.get(4),

@@ -40,6 +40,8 @@ pub enum Kind {
     Varchar(usize),
     /// Postgres drops anything beyond this many bytes.
     Truncating(usize),
+    /// A domain of the name `escaped_text`, which takes any string.
+    EscapedText,
     Other,
 }
 

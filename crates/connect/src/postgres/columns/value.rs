@@ -48,8 +48,12 @@ fn array(column: &Column, dimensions: u32, json: &str) -> Result<String, String>
 pub fn text<'a>(column: &Column, text: Cow<'a, str>) -> Result<Cow<'a, str>, String> {
     match column.kind {
         Kind::Bytes if !is_bytea_syntax(&text) => Ok(hex(text.as_bytes()).into()),
+        // No two strings become the same.
+        Kind::EscapedText if text.contains(['\0', '␀']) => {
+            Ok(text.replace('␀', "␀␀").replace('\0', "␀0").into())
+        }
         _ if text.contains('\0') => {
-            Err("the text has U+0000, which only a bytea or json column can hold".into())
+            Err("the text has U+0000, which only a bytea or json column can hold; see escaped_text in docs/sinks.md".into())
         }
         Kind::Timestamptz if column.rules > Rules::Format20 && lacks_offset(&text) => {
             Ok(format!("{text} UTC").into())
