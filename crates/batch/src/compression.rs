@@ -7,7 +7,7 @@ use std::str::FromStr;
 
 use zstd::stream::raw::{InBuffer, Operation, OutBuffer};
 
-use crate::{BatchError, MAX_UNPACKED_BYTES, lz4};
+use crate::{Batch, BatchError, MAX_UNPACKED_BYTES, lz4};
 
 /// How the records of a batch are compressed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,14 +108,11 @@ pub(crate) struct Decompressor {
 }
 
 impl Decompressor {
-    pub fn decompress<'a>(
-        &'a mut self,
-        compression: Compression,
-        payload: &'a [u8],
-        trust: Trust,
-    ) -> Result<&'a [u8], BatchError> {
+    /// The bytes of a batch's records, unless it is stored as columns.
+    pub fn open<'a>(&'a mut self, batch: Batch<'a>, trust: Trust) -> Result<&'a [u8], BatchError> {
+        let payload = batch.payload();
         self.output.len = 0;
-        match compression {
+        match batch.stored_compression()? {
             Compression::None if payload.len() > MAX_UNPACKED_BYTES => Err(BatchError::TooLarge),
             Compression::None => return Ok(payload),
             Compression::Gzip => self.gzip(payload),

@@ -32,6 +32,8 @@ const FROM_JOB: i64 = i64::MIN + 2;
 const CODEC_MASK: u16 = 0b111;
 /// The codec of a batch of columns. That of its records, for a fetch, is in the attributes' upper byte.
 const COLUMNS: u16 = 7;
+/// That of a batch that is [recompressed](crate::Recompressor), likewise.
+const RECOMPRESSED: u16 = 6;
 const LOG_APPEND_TIME: u16 = 1 << 3;
 const TRANSACTIONAL: u16 = 1 << 4;
 /// Control batches and delete horizons, which only a broker may write.
@@ -111,11 +113,25 @@ impl<'a> Batch<'a> {
 
     /// How the records are compressed for clients.
     pub fn compression(self) -> Result<Compression, BatchError> {
-        let shift = if self.is_columnar() { 8 } else { 0 };
+        let shift = if self.is_in_own_form() { 8 } else { 0 };
         Compression::from_code((self.attributes() >> shift & CODEC_MASK) as u8)
     }
 
-    /// Whether it is stored as [columns](crate::Columns), which no client can read.
+    /// How its payload is compressed, unless that is columns.
+    pub(crate) fn stored_compression(self) -> Result<Compression, BatchError> {
+        match self.attributes() & CODEC_MASK {
+            RECOMPRESSED => Ok(Compression::Zstd),
+            code => Compression::from_code(code as u8),
+        }
+    }
+
+    /// Whether it must be [restored](crate::Unpacker::restore) before a client can read it.
+    #[inline]
+    pub fn is_in_own_form(self) -> bool {
+        matches!(self.attributes() & CODEC_MASK, COLUMNS | RECOMPRESSED)
+    }
+
+    /// Whether it is stored as [columns](crate::Columns).
     #[inline]
     pub fn is_columnar(self) -> bool {
         self.attributes() & CODEC_MASK == COLUMNS
@@ -147,8 +163,8 @@ impl<'a> Batch<'a> {
         let last_offset_delta = i32::from_be_bytes(self.field(at::LAST_OFFSET_DELTA));
         if crc != crc_fast::crc32_iscsi(&self.bytes[at::ATTRIBUTES..]) {
             Err(BatchError::Checksum)
-        } else if self.is_columnar() {
-            Err(BatchError::UnknownCompression(COLUMNS as u8))
+        } else if self.is_in_own_form() {
+            Err(BatchError::UnknownCompression((self.attributes() & CODEC_MASK) as u8))
         } else if self.attributes() & BROKER_ONLY != 0 {
             Err(BatchError::Malformed("it has attributes that only a broker may set"))
         } else if self.attributes() & TRANSACTIONAL != 0 {
@@ -188,6 +204,29 @@ impl<'a> Batch<'a> {
 
 pub(crate) fn columnar_attributes(compression: Compression) -> u16 {
     (compression as u16) << 8 | COLUMNS
+}
+
+pub(crate) fn recompressed_attributes(batch: Batch<'_>, compression: Compression) -> u16 {
+    (compression as u16) << 8 | batch.attributes() & LOG_APPEND_TIME | RECOMPRESSED
+}
+
+pub(crate) fn restored_attributes(batch: Batch<'_>, compression: Compression) -> u16 {
+    batch.attributes() & LOG_APPEND_TIME | compression as u16
+}
+
+/// The same batch with other attributes, and the payload that `write` adds.
+pub(crate) fn with_payload(
+    batch: Batch<'_>,
+    attributes: u16,
+    write: impl FnOnce(&mut Vec<u8>),
+) -> Vec<u8> {
+    let mut bytes = batch.header.to_vec();
+    write(&mut bytes);
+    bytes.shrink_to_fit();
+    let length = (bytes.len() - at::LEADER_EPOCH) as u32;
+    bytes[at::LENGTH..at::LEADER_EPOCH].copy_from_slice(&length.to_be_bytes());
+    set_attributes(&mut bytes, attributes);
+    bytes
 }
 
 /// What the header of a new batch says.

@@ -3,7 +3,7 @@
 //! [`Batch`] views a batch's header, an [`Unpacker`] validates batches and reads their records,
 //! and a [`BatchBuilder`] makes new ones. The last two keep their buffers, so plain, lz4 and snappy
 //! batches cost no allocation. What [`Unpacker::validate`] accepts, any Kafka client can read.
-//! A [`ColumnBuilder`] makes a smaller form of our own, which an unpacker reads as well.
+//! A [`ColumnBuilder`] and a [`Recompressor`] make smaller forms of our own, which an unpacker reads as well.
 //!
 //! ```
 //! use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
@@ -33,6 +33,7 @@ mod logical_types;
 mod lz4;
 mod number;
 pub mod plain_text;
+mod recompression;
 mod record;
 mod unpacker;
 pub mod varint;
@@ -51,5 +52,6 @@ pub use header::{
 pub use key::{KeyError, KeyFormat, KeyValue, RAW_KEY_HEADER, needs_raw_key_header, read_key};
 pub use logical_types::{Destination, LogicalTypeError, decode_logical_types};
 pub use number::{NotWhole, whole_number};
+pub use recompression::Recompressor;
 pub use record::{Header, Headers, Record, Records};
 pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};

@@ -1,7 +1,8 @@
 //! Opening batches: decompression into one reused buffer, and full validation.
 
 use crate::columns::Decoded;
-use crate::compression::{Decompressor, Trust};
+use crate::compression::{Compressor, Decompressor, Trust};
+use crate::header::{restored_attributes, with_payload};
 use crate::{Batch, BatchBuilder, BatchError, Columns, Compression, Record, Records};
 
 /// The most that one batch's records may take once decompressed.
@@ -16,6 +17,8 @@ pub struct Unpacker {
     /// For rebuilding records from columns, by codec.
     builders: [Option<Box<BatchBuilder>>; Compression::ALL.len()],
     value: Vec<u8>,
+    /// For restoring recompressed batches, by codec.
+    compressors: [Option<Box<Compressor>>; Compression::ALL.len()],
 }
 
 /// What validation learned from a batch's records.
@@ -38,12 +41,7 @@ impl Unpacker {
         if batch.is_columnar() {
             return Ok(Records::new(batch, self.rebuild(batch, Compression::None)?.payload()));
         }
-        let payload = self.decompressor.decompress(
-            batch.compression()?,
-            batch.payload(),
-            Trust::Validated,
-        )?;
-        Ok(Records::new(batch, payload))
+        Ok(Records::new(batch, self.decompressor.open(batch, Trust::Validated)?))
     }
 
     /// The fields of a batch that is stored as columns. That costs far less than its records do.
@@ -52,13 +50,23 @@ impl Unpacker {
         batch.is_columnar().then(|| self.decoded.read(batch)).transpose()
     }
 
-    /// The batch as clients can read it, if it is stored as columns.
+    /// The batch as clients can read it, if it is [stored otherwise](Batch::is_in_own_form).
     pub fn restore(&mut self, batch: Batch<'_>) -> Result<Option<Vec<u8>>, BatchError> {
-        if !batch.is_columnar() {
+        if !batch.is_in_own_form() {
             return Ok(None);
         }
+        let codec = batch.compression()?;
+        if !batch.is_columnar() {
+            let plain = self.decompressor.open(batch, Trust::Validated)?;
+            let compressor = self.compressors[codec as usize]
+                .get_or_insert_with(|| Compressor::new(codec).into());
+            let attributes = restored_attributes(batch, codec);
+            return Ok(Some(with_payload(batch, attributes, |out| {
+                compressor.compress(plain, out)
+            })));
+        }
         let mut restored = Vec::new();
-        self.rebuild(batch, batch.compression()?)?.finish(batch.producer(), &mut restored);
+        self.rebuild(batch, codec)?.finish(batch.producer(), &mut restored);
         restored.shrink_to_fit();
         Ok(Some(restored))
     }
@@ -77,21 +85,17 @@ impl Unpacker {
 
     /// Checks everything that any reader relies on.
     pub fn validate(&mut self, batch: Batch<'_>) -> Result<Validated, BatchError> {
-        self.validate_with(batch, |_| {})
+        self.validate_with(batch, |_| {}).map(|(validated, _)| validated)
     }
 
-    /// The same, showing each record to `visit`.
-    pub fn validate_with(
-        &mut self,
-        batch: Batch<'_>,
+    /// The same, showing each record to `visit`. It also gives the records' bytes, decompressed.
+    pub fn validate_with<'a>(
+        &'a mut self,
+        batch: Batch<'a>,
         mut visit: impl FnMut(&Record),
-    ) -> Result<Validated, BatchError> {
+    ) -> Result<(Validated, &'a [u8]), BatchError> {
         batch.check_header()?;
-        let payload = self.decompressor.decompress(
-            batch.compression()?,
-            batch.payload(),
-            Trust::Unchecked,
-        )?;
+        let payload = self.decompressor.open(batch, Trust::Unchecked)?;
         let mut max_timestamp_ms = i64::MIN;
         for record in Records::new(batch, payload) {
             let record = record?;
@@ -104,6 +108,6 @@ impl Unpacker {
             max_timestamp_ms = max_timestamp_ms.max(record.timestamp_ms);
             visit(&record);
         }
-        Ok(Validated { max_timestamp_ms, unpacked_bytes: payload.len() })
+        Ok((Validated { max_timestamp_ms, unpacked_bytes: payload.len() }, payload))
     }
 }

@@ -28,4 +28,4 @@ pub use template::{FieldId, FieldKind, Template};
 /// The most templates that one batch has.
 pub const MAX_TEMPLATES: usize = 16;
 /// The most that a batch's records may take, by [`Record::max_bytes`](crate::Record::max_bytes).
-const MAX_PLAIN_BYTES: usize = 2 << 20;
+pub(crate) const MAX_PLAIN_BYTES: usize = 2 << 20;

@@ -1,6 +1,7 @@
 //! Batches against an independent implementation, which uses the reference lz4 library.
 
 mod columns;
+mod recompression;
 
 use bytes::{Bytes, BytesMut};
 use kafka_protocol::records::{self as theirs, RecordBatchDecoder, RecordBatchEncoder};

@@ -280,8 +280,8 @@ impl Rehearsal {
         batch.finish(None, &mut data);
         if let Some(batch) = Batch::parse(&data).ok().filter(|_| self.stores_columns) {
             let (mut columns, mut stored) = (ColumnBuilder::default(), Vec::new());
-            let sound = Unpacker::new().validate_with(batch, |record| columns.push(record));
-            if sound.is_ok() && columns.finish(Compression::None, None, &mut stored) {
+            let is_sound = Unpacker::new().validate_with(batch, |it| columns.push(it)).is_ok();
+            if is_sound && columns.finish(Compression::None, None, &mut stored) {
                 data = stored;
             }
         }

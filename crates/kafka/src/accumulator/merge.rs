@@ -3,13 +3,16 @@
 //! The records keep their keys, values, headers and timestamps. They share one batch header, and
 //! compress far better together. Each producer's sequence numbers go beside the batch, as the
 //! item's parts, so the log still recognises a retry of any one of the original batches.
-//! A job's input that is not urgent becomes [columns](tagline_batch::Columns), if it fits.
+//! A job's input that is not urgent becomes [columns](tagline_batch::Columns), if it fits, and is otherwise
+//! [recompressed](Recompressor).
 
 use bytes::Bytes;
-use tagline_batch::{Batch, BatchBuilder, ColumnBuilder, Compression, Unpacker};
+use tagline_batch::{
+    Batch, BatchBuilder, ColumnBuilder, Compression, HEADER_BYTES, Recompressor, Unpacker,
+};
 use tagline_log::{EpochStart, ProducerBatch, ProducerSequence, PublishItem, RetryEvidence, Tag};
 
-use super::ColumnBackoff;
+use super::FormBackoffs;
 
 /// A batch whose records take more than this gains little from company.
 pub const SMALL_BYTES: usize = 4 << 10;
@@ -42,6 +45,8 @@ pub struct ProducedBatch {
     pub is_repeat: bool,
     /// Whether a job reads its stream.
     pub is_input: bool,
+    /// Whether it may be stored in zstd, with others if it is small.
+    pub may_recompress: bool,
     pub data: Bytes,
     /// Its codec, or else the last that its connection has used on the stream. Clients send a batch
     /// plain if it is too small to shrink.
@@ -110,7 +115,8 @@ pub struct Merger {
     /// By codec.
     builders: [Option<BatchBuilder>; Compression::ALL.len()],
     columns: ColumnBuilder,
-    backoff: ColumnBackoff,
+    recompressor: Option<Recompressor>,
+    backoffs: FormBackoffs,
     unpacker: Unpacker,
 }
 
@@ -134,7 +140,7 @@ impl Merger {
         batches: impl Iterator<Item = &'a ProducedBatch>,
         codec: Compression,
     ) -> Option<Vec<u8>> {
-        if !self.backoff.admits() {
+        if !self.backoffs.columns.admits() {
             return None;
         }
         let mut bytes = 0;
@@ -145,8 +151,30 @@ impl Merger {
         }
         let mut data = Vec::with_capacity(bytes);
         let fits = self.columns.finish(codec, None, &mut data) && data.len() < bytes;
-        self.backoff.note(fits);
+        self.backoffs.columns.note(fits);
         fits.then_some(data)
+    }
+
+    /// The records in zstd, if they are worth a try and that saves enough.
+    fn recompressed<'a>(
+        &mut self,
+        batches: impl Iterator<Item = &'a ProducedBatch> + Clone,
+        codec: Compression,
+    ) -> Option<Vec<u8>> {
+        let plain_bytes = batches.clone().filter_map(|it| it.mergeable_bytes).sum();
+        if !batches.clone().all(|it| it.may_recompress)
+            || !Recompressor::suits(codec, plain_bytes)
+            || !self.backoffs.zstd.admits()
+        {
+            return None;
+        }
+        let sent_bytes = batches.clone().map(|it| it.data.len() - HEADER_BYTES).sum();
+        let plain = self.records_of(batches, Compression::None);
+        let (batch, recompressor) =
+            (Batch::parse(&plain).expect(VALID), self.recompressor.get_or_insert_default());
+        let stored = recompressor.recompress(batch, &plain[HEADER_BYTES..], codec, sent_bytes);
+        self.backoffs.zstd.note(stored.is_some());
+        stored
     }
 
     fn records_of<'a>(
@@ -184,7 +212,8 @@ impl Merger {
             is_input |= batch.is_input;
         }
         let columns = as_columns.then(|| self.columns_of(batches.clone(), codec)).flatten();
-        let data = columns.unwrap_or_else(|| self.records_of(batches, codec));
+        let smaller = columns.or_else(|| self.recompressed(batches.clone(), codec));
+        let data = smaller.unwrap_or_else(|| self.records_of(batches, codec));
         PublishItem {
             tag,
             count,

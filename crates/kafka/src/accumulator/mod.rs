@@ -9,7 +9,7 @@
 //! A producer's batches for a partition are logged in the order in which they were submitted. Those of different
 //! streams are not: an urgent stream overtakes the others.
 
-mod column_backoff;
+mod form_backoff;
 mod held;
 mod job_latencies;
 mod merge;
@@ -45,7 +45,7 @@ use crate::headroom::Headroom;
 use crate::host::Host;
 use crate::threads::{Place, Threads, Weight};
 
-pub use self::column_backoff::ColumnBackoff;
+pub use self::form_backoff::FormBackoffs;
 pub use self::merge::ProducedBatch;
 pub use self::queue::{AppendResult, Submission};
 

@@ -31,6 +31,7 @@ pub(super) fn batch(partition: u32, source: u64, len: usize) -> ProducedBatch {
         serial: Some(ProducerSequence { source, epoch: 0, first: 0, owner: 0 }),
         is_repeat: false,
         is_input: false,
+        may_recompress: false,
         compression: Compression::None,
         mergeable_bytes: Some(data.len()),
         data: data.into(),
@@ -105,6 +106,21 @@ fn a_merged_batch_is_compressed_only_with_a_codec_that_all_its_producers_use() {
     let items = queue.poll_command(ms(0)).unwrap();
     let codecs = items.iter().map(|item| Batch::parse(&item.data).unwrap().compression().unwrap());
     assert_eq!(Vec::from_iter(codecs), [Lz4, None, None, None]);
+}
+
+#[test]
+fn small_batches_are_recompressed_together_only_if_each_may_be() {
+    let merged = |may_recompress: [bool; 3]| {
+        let batches =
+            may_recompress.map(|it| ProducedBatch { may_recompress: it, ..batch(0, 0, 2000) });
+        let mut queue = Queue::default();
+        queue.push(ms(0), submission(Normal, batches), 0);
+        queue.poll_command(ms(0)).unwrap().remove(0).data
+    };
+    let (stored, plain) = (merged([true; 3]), merged([true, false, true]));
+    assert!(stored.len() < 500 && plain.len() > 6000, "{} and {}", stored.len(), plain.len());
+    let restored = Unpacker::new().restore(Batch::parse(&stored).unwrap());
+    assert_eq!(restored, Ok(Some(plain.to_vec())));
 }
 
 #[test]

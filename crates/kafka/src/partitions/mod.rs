@@ -29,7 +29,7 @@ thread_local! {
     static UNPACKER: RefCell<Unpacker> = RefCell::default();
 }
 
-/// A batch as clients read it, if it is stored as columns. One that cannot be read is left to fail in
+/// A batch as clients read it, if it is stored otherwise. One that cannot be read is left to fail in
 /// the client, like any other.
 fn restore(stored: &[u8]) -> Option<Vec<u8>> {
     UNPACKER.with_borrow_mut(|unpacker| unpacker.restore(Batch::parse(stored).ok()?).ok()?)

@@ -259,9 +259,9 @@ impl TailCache {
         }
     }
 
-    /// Columns are rebuilt on another thread and outside the lock, so that no other consumer waits for that.
+    /// Batches are restored on another thread and outside the lock, so that no other consumer waits for that.
     async fn take_in(&self, slices: Vec<Slice>) {
-        if !slices.iter().any(|it| Batch::parse(&it.data).is_ok_and(Batch::is_columnar)) {
+        if !slices.iter().any(|it| Batch::parse(&it.data).is_ok_and(Batch::is_in_own_form)) {
             return self.push(slices.iter().map(|it| (it, it.data.len())));
         }
         let cache = self.clone();

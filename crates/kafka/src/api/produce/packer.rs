@@ -27,6 +27,8 @@ use crate::transactions::are_served;
 
 /// After decompressing this much, other connections get a turn.
 const TURN_BYTES: usize = 1 << 20;
+/// The first format whose readers know a [recompressed](tagline_batch::Recompressor) batch.
+const RECOMPRESSION_FORMAT: u32 = 22;
 
 /// A partition's tag, and its shard if this node leads that.
 type Route = Result<(Tag, Option<ShardId>), ResponseError>;
@@ -149,6 +151,8 @@ impl<'a, 'f> Packer<'a, 'f> {
         self.validator.is_input = input_priority.is_some();
         self.validator.as_columns =
             priority != Priority::Urgent && found.is_some_and(|it| !it.has_append_time);
+        self.validator.may_recompress =
+            self.validator.as_columns && catalog.format() >= RECOMPRESSION_FORMAT;
         let codec =
             found.and_then(|it| caller.codecs.lock().get(&it.space).copied()).unwrap_or_default();
         Destination {

@@ -6,11 +6,13 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use rustc_hash::FxBuildHasher;
-use tagline_batch::{Batch, BatchError, ColumnBuilder, Unpacker, set_append_time};
+use tagline_batch::{
+    Batch, BatchError, ColumnBuilder, Recompressor, Record, Unpacker, Validated, set_append_time,
+};
 use tagline_log::{ProducerSequence, Tag};
 
 use crate::FIRST_SOURCE;
-use crate::accumulator::{ColumnBackoff, ProducedBatch};
+use crate::accumulator::{FormBackoffs, ProducedBatch};
 use crate::compat::Sender;
 
 /// A batch of so many records, or bytes, needs no company to be worth storing as columns. It becomes
@@ -23,7 +25,8 @@ const BACKOFFS: usize = 1 << 12;
 thread_local! {
     pub static UNPACKER: RefCell<Unpacker> = RefCell::default();
     static COLUMNS: RefCell<ColumnBuilder> = RefCell::default();
-    static BACKOFF: RefCell<Vec<ColumnBackoff>> = RefCell::new(vec![ColumnBackoff::default(); BACKOFFS]);
+    static RECOMPRESSOR: RefCell<Recompressor> = RefCell::default();
+    static BACKOFF: RefCell<Vec<FormBackoffs>> = RefCell::new(vec![FormBackoffs::default(); BACKOFFS]);
 }
 
 /// What the batches that a request has for one stream have in common.
@@ -33,6 +36,7 @@ pub struct Validator {
     pub owner: u64,
     pub is_input: bool,
     pub as_columns: bool,
+    pub may_recompress: bool,
 }
 
 pub struct Findings {
@@ -52,34 +56,17 @@ impl Validator {
         let batch = Batch::parse(&data)?;
         let (mut fingerprint, mut lacks_key) =
             (self.sender.fingerprint(batch, has_objection), false);
-        let mut validate = |mut columns: Option<&mut ColumnBuilder>| {
-            UNPACKER.with_borrow_mut(|unpacker| {
-                unpacker.validate_with(batch, |record| {
-                    lacks_key |= record.key.is_none();
-                    fingerprint.add(record);
-                    columns.iter_mut().for_each(|it| it.push(record));
-                })
-            })
-        };
-        let as_columns = self.as_columns
-            && batch.common_timestamp_ms().is_none()
-            && (batch.count() >= COLUMN_RECORDS || data.len() >= COLUMN_BYTES)
-            && with_backoff(tag, batch, ColumnBackoff::admits);
-        let (validated, columns) = match as_columns {
-            true => COLUMNS.with_borrow_mut(|it| (validate(Some(it)), finish_columns(it, batch))),
-            false => (validate(None), None),
-        };
-        let validated = validated?;
-        if as_columns {
-            with_backoff(tag, batch, |it| it.note(columns.is_some()));
-        }
+        let (validated, smaller) = self.validate_and_shrink(tag, batch, |record| {
+            lacks_key |= record.key.is_none();
+            fingerprint.add(record);
+        })?;
         let max_timestamp_ms = validated.max_timestamp_ms.max(0) as u64;
         let plausible_ms = Some(fingerprint.latest_ms).filter(|&it| it != max_timestamp_ms);
         // Merged records would lose a broker's kind of timestamp, and "none" is no base for the others'.
         let is_mergeable = batch.common_timestamp_ms().is_none()
             && validated.max_timestamp_ms >= 0
             && plausible_ms.is_none()
-            && columns.is_none()
+            && smaller.is_none()
             && !fingerprint.begins_epoch;
         let serial = batch.producer().map(|producer| ProducerSequence {
             source: FIRST_SOURCE + producer.id as u64,
@@ -97,16 +84,55 @@ impl Validator {
             plausible_ms,
             is_repeat: false,
             is_input: self.is_input,
+            may_recompress: self.may_recompress,
             compression: batch.compression()?,
             mergeable_bytes: is_mergeable.then_some(validated.unpacked_bytes),
-            data: columns.map_or(data, Bytes::from),
+            data: smaller.map_or(data, Bytes::from),
         });
         Ok(Findings { unpacked_bytes: validated.unpacked_bytes, lacks_key })
+    }
+
+    /// Also gives the batch in a smaller form, if it is large enough for one by itself.
+    fn validate_and_shrink(
+        &self,
+        tag: Tag,
+        batch: Batch,
+        mut visit: impl FnMut(&Record),
+    ) -> Result<(Validated, Option<Vec<u8>>), BatchError> {
+        let sent_bytes = batch.as_bytes().len();
+        let as_columns = self.as_columns
+            && batch.common_timestamp_ms().is_none()
+            && (batch.count() >= COLUMN_RECORDS || sent_bytes >= COLUMN_BYTES)
+            && with_backoffs(tag, batch, |it| it.columns.admits());
+        UNPACKER.with_borrow_mut(|unpacker| {
+            let (validated, columns) = match as_columns {
+                true => COLUMNS.with_borrow_mut(|columns| {
+                    let validated = unpacker.validate_with(batch, |record| {
+                        visit(record);
+                        columns.push(record);
+                    });
+                    (validated, finish_columns(columns, batch))
+                }),
+                false => (unpacker.validate_with(batch, visit), None),
+            };
+            let ((validated, plain), codec) = (validated?, batch.compression()?);
+            if as_columns {
+                with_backoffs(tag, batch, |it| it.columns.note(columns.is_some()));
+            }
+            if columns.is_some() || !self.may_recompress || !Recompressor::suits(codec, plain.len())
+            {
+                return Ok((validated, columns));
+            }
+            let recompress = || {
+                RECOMPRESSOR.with_borrow_mut(|it| it.recompress(batch, plain, codec, sent_bytes))
+            };
+            Ok((validated, with_backoffs(tag, batch, |it| it.zstd.attempt(recompress))))
+        })
     }
 }
 
 /// A producer usually keeps to one shape of events, whatever the stream's other producers send.
-fn with_backoff<T>(tag: Tag, batch: Batch, act: impl FnOnce(&mut ColumnBackoff) -> T) -> T {
+fn with_backoffs<T>(tag: Tag, batch: Batch, act: impl FnOnce(&mut FormBackoffs) -> T) -> T {
     let hash = FxBuildHasher.hash_one((tag.space(), batch.producer().map(|it| it.id)));
     BACKOFF.with_borrow_mut(|all| act(&mut all[hash as usize % BACKOFFS]))
 }
