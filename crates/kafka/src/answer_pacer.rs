@@ -32,9 +32,8 @@ const MIN_REQUESTS_PER_CORE_SECOND: u32 = 650;
 /// A shorter interval than a usual linger would change nothing.
 const MIN_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_INTERVAL: Duration = Duration::from_millis(40);
-/// With CPU to spare, jobs' producers are slowed to this many requests in all, by no longer an interval than that.
+/// With CPU to spare, jobs' producers are slowed to this many requests in all.
 const INPUT_REQUESTS_PER_SECOND: u32 = 8_000;
-const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One node's interval between answers on a connection.
 pub struct AnswerPacer(Mutex<State>);
@@ -137,7 +136,7 @@ impl State {
         let longest = MAX_INTERVAL.min(producers / (MIN_REQUESTS_PER_CORE_SECOND * self.cores));
         let is_recent = now < self.period_end + PERIOD;
         self.input_interval = match is_recent {
-            true => MAX_INPUT_INTERVAL.min(producers / INPUT_REQUESTS_PER_SECOND),
+            true => MAX_INTERVAL.min(producers / INPUT_REQUESTS_PER_SECOND),
             false => Duration::ZERO,
         };
         let is_wanted = longest >= MIN_INTERVAL && is_recent;
@@ -224,7 +223,7 @@ mod tests {
         let answers = |producers| {
             Machine { feeds_job: true, ..Machine::new(32, producers) }.answers_per_second(90)
         };
-        assert_eq!([6, 35, 80, 500].map(answers), [200, 200, 100, 50]);
+        assert_eq!([6, 35, 80, 500].map(answers), [200, 200, 100, 25]);
     }
 
     /// Whether each of these answers is followed by a pause, on a node that paces everybody.
