@@ -30,6 +30,13 @@ const (
 	orderReplace
 )
 
+// What docs/kafka.md advises. A relay gives each of its clients the settings in the variable KAFKA_SETTINGS.
+var quickFailoverSettings = map[string]string{
+	"java": "request.timeout.ms=2000 socket.connection.setup.timeout.ms=1000 retry.backoff.ms=20 metadata.max.age.ms=1000",
+	"librdkafka": "request.timeout.ms=2000 socket.timeout.ms=2000 socket.connection.setup.timeout.ms=1000 retry.backoff.ms=20 " +
+		"topic.metadata.refresh.interval.ms=1000",
+}
+
 type relay struct {
 	input  io.Closer
 	orders *bufio.Writer
@@ -46,6 +53,9 @@ func startRelay(name string, crews []*crew) {
 	}
 	command := exec.Command("sh", "-c", "exec "+o.relays[name]+` "$@"`, "relay", o.brokers)
 	command.Stderr = os.Stderr
+	if o.quickFailover {
+		command.Env = append(os.Environ(), "KAFKA_SETTINGS="+quickFailoverSettings[name])
+	}
 	ended := make(chan struct{})
 	var readers sync.WaitGroup
 	for _, c := range crews {

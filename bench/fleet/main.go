@@ -76,7 +76,7 @@ func parseOptions() *options {
 	flag.BoolVar(&o.misplace, "misplace", false, "send every impression and click to another partition than murmur2 gives it")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides every event")
 	flag.Int64Var(&o.startMs, "start", 0, "when the load starts, in milliseconds since the epoch (default: in 3 s)")
-	flag.BoolVar(&o.quickFailover, "quick-failover", false, "give franz-go the timeouts that docs/kafka.md advises")
+	flag.BoolVar(&o.quickFailover, "quick-failover", false, "give franz-go and the fleet's relays the timeouts that docs/kafka.md advises")
 	flag.IntVar(&o.apartFrom, "apart-from", 0, "also report on the charges whose input and output partitions this `broker` did not lead")
 	flag.BoolVar(&o.timeline, "timeline", false, "also print each second's figures")
 	flag.Func("share", "`I/N`: be machine I of N, from 0, all with the same options and --start; machine 0 judges", func(text string) error {

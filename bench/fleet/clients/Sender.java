@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +72,10 @@ public final class Sender {
 
     static KafkaProducer<byte[], byte[]> connect(String brokers, int lingerMs, List<Metric> bytesSent) {
         // Idempotence and acks=all are the defaults. A full buffer blocks the sender for as long as it takes.
-        Map<String, Object> settings = Map.of(
-            "bootstrap.servers", brokers, "compression.type", "lz4", "linger.ms", lingerMs, "max.block.ms", Long.MAX_VALUE / 2_000_000);
+        Map<String, Object> settings = new HashMap<>(Map.of(
+            "bootstrap.servers", brokers, "compression.type", "lz4", "linger.ms", lingerMs, "max.block.ms", Long.MAX_VALUE / 2_000_000));
+        for (var setting : System.getenv().getOrDefault("KAFKA_SETTINGS", "").split(" "))
+            if (!setting.isEmpty()) settings.put(setting.split("=")[0], setting.split("=")[1]);
         var client = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         client.metrics().forEach((name, metric) -> {
             if (name.name().equals("outgoing-byte-total") && name.group().equals("producer-metrics")) bytesSent.add(metric);

@@ -5,6 +5,7 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -37,6 +38,10 @@ static rd_kafka_t *connect_producer(const char *brokers, int64_t linger_ms, int6
     rd_kafka_conf_t *conf = rd_kafka_conf_new();
     for (size_t i = 0; i < sizeof settings / sizeof *settings; i++)
         if (rd_kafka_conf_set(conf, settings[i][0], settings[i][1], error, sizeof error)) fail(settings[i][0], error);
+    char *more = strdup(getenv("KAFKA_SETTINGS") ? getenv("KAFKA_SETTINGS") : "");
+    for (char *rest = more, *name; (name = strsep(&rest, "=")) && rest;)
+        if (rd_kafka_conf_set(conf, name, strsep(&rest, " "), error, sizeof error)) fail(name, error);
+    free(more);
     rd_kafka_conf_set_dr_msg_cb(conf, on_delivery);
     rd_kafka_conf_set_opaque(conf, opaque);
     rd_kafka_t *client = rd_kafka_new(RD_KAFKA_PRODUCER, conf, error, sizeof error);
