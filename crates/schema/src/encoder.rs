@@ -56,10 +56,7 @@ impl Encoder {
                 Target::Avro(Avro::compile(&schema, &references)?)
             }
             Parsed::Protobuf(file) => {
-                let names = [message.to_owned(), format!("{}.{message}", file.package_name())];
-                let found = names.iter().find_map(|it| file.parent_pool().get_message_by_name(it));
-                let found = found.filter(|it| it.parent_file() == file);
-                let found = found
+                let found = protobuf::message_in(&file, message)
                     .ok_or_else(|| SchemaError(format!("the schema has no message {message}")))?;
                 // A path has a field's number before each index.
                 let indexes =

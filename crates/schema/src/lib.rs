@@ -39,6 +39,7 @@ mod projection;
 mod protobuf;
 mod reader;
 mod render;
+mod shape;
 #[cfg(test)]
 mod tests;
 
@@ -52,4 +53,5 @@ pub use parse::{Format, MAX_SCHEMA_BYTES, Parsed, SchemaError, Source};
 pub use projection::{Column, Projection};
 pub use reader::{BareType, Binary, RecordReader, SchemaTexts, Schemas, Unread};
 pub use render::Reading;
+pub use shape::{Shape, ShapeField};
 pub use tagline_batch::Field;

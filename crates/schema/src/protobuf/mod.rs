@@ -105,6 +105,18 @@ struct Compiler {
     pending: Vec<(TypeId, MessageDescriptor)>,
 }
 
+/// The file's own message with this name, with or without its package.
+pub(crate) fn message_in(file: &FileDescriptor, name: &str) -> Option<MessageDescriptor> {
+    let names = [name.to_owned(), format!("{}.{name}", file.package_name())];
+    let found = names.iter().find_map(|it| file.parent_pool().get_message_by_name(it));
+    found.filter(|it| it.parent_file() == *file)
+}
+
+/// Whether it is read as one plain value.
+pub(crate) fn is_well_known(message: &MessageDescriptor) -> bool {
+    WellKnown::of(message).is_some()
+}
+
 impl Protobuf {
     pub fn compile(file: &FileDescriptor) -> Self {
         let (mut compiler, mut roots) = (Compiler::default(), BTreeMap::new());
