@@ -69,6 +69,8 @@ class Outputs(unittest.TestCase):
         for form in "avro-confluent", "protobuf":
             query = f"{tables} SET 'execution.runtime-mode' = 'batch'; SELECT * FROM `{form}`"
             self.assertEqual(objects(self.cluster.run("sql", "--json", "-e", query)), [row])
+            derived = f"CREATE TABLE t WITH ('topic' = '{form}'); SET 'execution.runtime-mode' = 'batch'; SELECT id, big, t FROM t"
+            self.assertEqual(objects(self.cluster.run("sql", "--json", "-e", derived)), [{it: row[it] for it in ("id", "big", "t")}])
         keyed = f"{tables} CREATE TABLE keyed (id INT PRIMARY KEY, big BIGINT) WITH ('key.format' = 'avro-confluent');"
         self.cluster.run("sql", "-e", f"{keyed} SET 'partitions' = '1'; INSERT INTO keyed SELECT id, big FROM plain")
         key = self.messages("keyed", 1)[0].key()

@@ -1,5 +1,6 @@
 //! A bare `SELECT`. It runs in the client, so it needs only the right to read, and leaves nothing in the cluster.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use tagline_batch::{Batch, KeyFormat, Record};
 use tagline_stream::schema::{Framed, SchemaId, SchemaTexts};
 use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time, millis};
 
-use crate::bind::Column;
+use crate::bind::{Column, Order};
 use crate::expr::Expr;
 use crate::plan::{Node, Operator, Plan, Table};
 use crate::run::{BATCH_PARAM, END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
@@ -27,7 +28,7 @@ const EMPTY_ROW: &str = "select.empty-row";
 pub struct Select {
     plan: Plan,
     fields: Vec<Field>,
-    limit: Option<usize>,
+    order: Order,
     /// The parameters that say how long state is held.
     holds: Params,
     /// Whether it reads only what its streams have now, and gives only its final rows.
@@ -38,7 +39,7 @@ impl Select {
     pub(crate) fn new(
         plan: Plan,
         columns: &[Column],
-        limit: Option<usize>,
+        order: Order,
         settings: &Params,
         is_batch: bool,
     ) -> Self {
@@ -57,7 +58,7 @@ impl Select {
             let value = if is_batch { ENDLESS_GRACE } else { settings.get(name)? };
             Some((name.into(), value.into()))
         });
-        Self { plan, fields, limit, holds: holds.collect(), is_batch }
+        Self { plan, fields, order, holds: holds.collect(), is_batch }
     }
 
     /// The streams that it reads.
@@ -108,8 +109,10 @@ impl Select {
             select: self,
             job,
             partitions: partitions.iter().map(|&(stream, count)| (stream.into(), count)).collect(),
-            held: (self.is_batch && self.plan.root.is_updating()).then(BTreeMap::new),
-            rows_left: self.limit.unwrap_or(usize::MAX),
+            held: (self.is_batch && (self.plan.root.is_updating() || !self.order.keys.is_empty()))
+                .then(BTreeMap::new),
+            rows_to_skip: self.order.offset,
+            rows_left: self.order.limit.unwrap_or(usize::MAX),
             aged_to: None,
             holds_timeouts: self.plan.root.tables().any(|it| it.idle_timeout_ms.is_some()),
             is_caught_up: false,
@@ -151,8 +154,9 @@ pub struct LocalRun<'a> {
     select: &'a Select,
     job: Rehearsal,
     partitions: Vec<(String, u32)>,
-    /// How often each row is in a result that may change, and that is given only at the end.
+    /// How often each row is in a result that may change or is sorted, and that is given only at the end.
     held: Option<BTreeMap<Row, usize>>,
+    rows_to_skip: usize,
     rows_left: usize,
     aged_to: Option<Time>,
     /// As in a job, no partition is idle among the records from before the start.
@@ -275,6 +279,12 @@ impl LocalRun<'_> {
         for (row, count) in self.held.take_if(|_| self.has_ended).into_iter().flatten() {
             changes.extend(std::iter::repeat_n((row, 1), count));
         }
+        let order = &self.select.order.keys;
+        changes.sort_by(|(one, _), (other, _)| {
+            let by = order.iter().map(|it| it.compare(&one[it.column], &other[it.column]));
+            by.fold(Ordering::Equal, Ordering::then)
+        });
+        self.rows_to_skip -= changes.drain(..self.rows_to_skip.min(changes.len())).len();
         let (fields, mut rows) = (&self.select.fields, Vec::new());
         let (writer, mut json) =
             (RowWriter::new(fields.iter().cloned().enumerate()), String::new());

@@ -1,7 +1,9 @@
 //! Parsing. `sqlparser` reads queries, expressions and types, and the statements around them are read here.
 
 use regex::{Captures, Regex};
-use sqlparser::ast::{self, DataType, Ident, Query};
+use sqlparser::ast::{
+    self, ArrayElemTypeDef, DataType, Ident, MapBracketKind, Query, StructBracketKind, StructField,
+};
 use sqlparser::dialect::Dialect;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
@@ -73,8 +75,22 @@ impl Dialect for Flink {
         true
     }
 
-    /// Reads a window function's `TABLE name PARTITION BY keys` as a tuple of the keys, prefixed by that name.
+    fn parse_data_type(&self, parser: &mut Parser) -> Option<Parsed<DataType>> {
+        let kind = parser.parse_one_of_keywords(&[Keyword::ARRAY, Keyword::MAP, Keyword::ROW])?;
+        Some(nested_type(parser, kind))
+    }
+
+    /// Reads a window function's `TABLE name PARTITION BY keys` as a tuple of the keys, prefixed by that name. A map is
+    /// read as an array with a prefix.
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Parsed<ast::Expr>> {
+        if parser.peek_keyword(Keyword::MAP)
+            && parser.peek_nth_token_ref(1).token == Token::LBracket
+        {
+            let prefix = Ident::with_span(parser.next_token().span, "MAP");
+            parser.advance_token();
+            let parts = parser.parse_array_expr(true);
+            return Some(parts.map(|it| ast::Expr::Prefixed { prefix, value: Box::new(it) }));
+        }
         parser.parse_keyword(Keyword::TABLE).then(|| {
             let prefix = parser.parse_identifier()?;
             let is_partitioned = parser.parse_keywords(&[Keyword::PARTITION, Keyword::BY]);
@@ -85,6 +101,36 @@ impl Dialect for Flink {
             Ok(ast::Expr::Prefixed { prefix, value: Box::new(ast::Expr::Tuple(keys)) })
         })
     }
+}
+
+/// The rest of `ARRAY<item>`, `MAP<key, value>`, `ROW<name type, ...>` or `ROW(name type, ...)`.
+fn nested_type(parser: &mut Parser, kind: Keyword) -> Parsed<DataType> {
+    let has_parentheses = kind == Keyword::ROW && parser.consume_token(&Token::LParen);
+    if !has_parentheses {
+        parser.expect_token(&Token::Lt)?;
+    }
+    let part = |parser: &mut Parser| {
+        let ty = parser.parse_data_type()?;
+        // As in Flink, a part may be null all the same.
+        _ = parser.parse_keywords(&[Keyword::NOT, Keyword::NULL]);
+        Ok::<_, ParserError>(ty)
+    };
+    let ty = match kind {
+        Keyword::ARRAY => DataType::Array(ArrayElemTypeDef::AngleBracket(part(parser)?.into())),
+        Keyword::MAP => {
+            let key = part(parser)?;
+            parser.expect_token(&Token::Comma)?;
+            DataType::Map(key.into(), part(parser)?.into(), MapBracketKind::AngleBrackets)
+        }
+        _ => {
+            let fields = parser.parse_comma_separated(|parser| {
+                let field_name = Some(parser.parse_identifier()?);
+                Ok(StructField { field_name, field_type: part(parser)?, options: None })
+            });
+            DataType::Struct(fields?, StructBracketKind::AngleBrackets)
+        }
+    };
+    parser.expect_token(&if has_parentheses { Token::RParen } else { Token::Gt }).map(|_| ty)
 }
 
 /// Ends every line with a line feed, which alone ends a comment for `sqlparser`. Quoted text stays as it is.
@@ -108,6 +154,11 @@ fn tokenize(text: &str, is_lenient: bool) -> Result<Vec<TokenWithSpan>> {
         }
     }
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    // There is no such operator, so it ends two types.
+    let tokens = Vec::from_iter(tokens.into_iter().flat_map(|it| match it.token {
+        Token::ShiftRight => vec![TokenWithSpan { token: Token::Gt, ..it }; 2],
+        _ => vec![it],
+    }));
     if !is_lenient {
         tokens.windows(2).try_for_each(|pair| check_constant(&pair[0], &pair[1]))?;
     }
@@ -248,7 +299,8 @@ fn create(parser: &mut Parser) -> Parsed<Statement> {
         parser.expect_keyword(Keyword::AS)?;
         return Ok(Statement::CreateView { name, if_not_exists, query: parser.parse_query()? });
     }
-    let elements = list(parser, element)?;
+    let elements =
+        if parser.peek_token() == Token::LParen { list(parser, element)? } else { Vec::new() };
     let options =
         if parser.parse_keyword(Keyword::WITH) { list(parser, setting)? } else { Vec::new() };
     Ok(Statement::CreateTable { name, if_not_exists, elements, options })

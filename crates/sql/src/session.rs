@@ -1,10 +1,13 @@
 //! A session: the tables that it has been told of, its settings, and what each statement asks for.
 
-use sqlparser::ast::{self, Ident, LimitClause, Query};
+use std::collections::BTreeMap;
+
+use sqlparser::ast::{Ident, Query};
 use sqlparser::tokenizer::Span;
 use tagline_stream::JobSpec;
+use tagline_stream::schema::SchemaTexts;
 
-use crate::bind::{self, Relation, Tables};
+use crate::bind::{self, Order, Relation, StreamSchema, Tables};
 use crate::error::{Result, SqlError, refuse};
 use crate::expr::binding_as_format_21;
 use crate::local::Select;
@@ -12,6 +15,7 @@ use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
 use crate::plan::{FormerPlans, FormerResults, Node, Operator, Plan, Table, Version, Windows};
 use crate::run::binary::{FORMAT_PARAM, KEY_FORMAT_PARAM};
 use crate::run::{PLAN_PARAM, QUERY_PARAM};
+use crate::value::Zone;
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
 const STACK_BYTES: usize = 512 << 20;
@@ -19,6 +23,7 @@ const STACK_BYTES: usize = 512 << 20;
 const MAX_SHOWN_CHARS: usize = 10_000;
 const UNKNOWN_FIRST_ROWS: &str = "the first rows by PROCTIME() cannot be told if the query also goes by their table's \
      WATERMARK, or behind the top-N of a window. Add a second column to ORDER BY, which makes it a result that changes";
+const UNKNOWN_ARRIVAL: &str = "OVER cannot go by PROCTIME() if the query also goes by its table's WATERMARK. Order by that instead";
 
 /// What the caller of [`Session::prepare`] is to do.
 pub enum Action {
@@ -96,6 +101,10 @@ pub struct Session {
     standbys: Option<u32>,
     taken_over: Vec<String>,
     is_batch: bool,
+    /// There is none for UTC.
+    zone: Option<Zone>,
+    /// By the names of streams.
+    schemas: BTreeMap<String, StreamSchema>,
     /// It accepts what the releases with this version of plans accepted.
     version: Version,
 }
@@ -106,11 +115,30 @@ impl Session {
         [Version::Second, Version::First].map(|version| Self { version, ..Self::default() })
     }
 
+    /// The streams whose schemas the tables in these statements would take their columns from.
+    pub fn schemas_wanted_by(text: &str) -> Vec<String> {
+        let text = cleaned(text);
+        let stream = |(statement, _)| match statement {
+            Statement::CreateTable { name, elements, options, .. } => {
+                let (stream, wants_schema) = bind::stream_of(&name, &elements, &options);
+                wants_schema.then(|| stream.into())
+            }
+            _ => None,
+        };
+        on_large_stack(|| parse(&text, false).into_iter().flatten().filter_map(stream).collect())
+    }
+
+    /// Gives it the schema of a stream's values, and for Protobuf their message unless that is the first.
+    pub fn add_schema(&mut self, stream: &str, schema: SchemaTexts, message: Option<String>) {
+        self.schemas.insert(stream.into(), (schema, message));
+    }
+
     /// Plans statements. If any is refused, the session stays as it was, and there is nothing to do.
     pub fn prepare(&mut self, text: &str) -> std::result::Result<Vec<Action>, SqlError> {
-        let text = &with_line_feeds(text.strip_prefix('\u{feff}').unwrap_or(text));
+        let text = &cleaned(text);
         let mut next = self.clone();
         let prepare = || {
+            bind::set_zone(self.zone);
             let prepare = |(statement, span)| {
                 let mut action = next.statement(statement, span).map_err(|it| it.or_at(span));
                 if let Ok(Some(Action::Insert(insert))) = &mut action {
@@ -123,11 +151,7 @@ impl Session {
             let all = || statements.into_iter().filter_map(prepare).collect::<Result<_>>();
             if self.version == Version::Third { all() } else { binding_as_format_21(all) }
         };
-        let actions = std::thread::scope(|scope| {
-            let thread =
-                std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, prepare);
-            thread.expect("a thread can be started").join().expect("planning does not panic")
-        });
+        let actions = on_large_stack(prepare);
         actions.inspect(|_| *self = next).map_err(|error| error.within(text))
     }
 
@@ -137,8 +161,11 @@ impl Session {
                 if self.version == Version::First {
                     options.retain(|it| !["connector", "key.format"].contains(&it.name.as_str()));
                 }
+                let (stream, wants_schema) = bind::stream_of(&name, &elements, &options);
+                let schema = self.schemas.get(stream).filter(|_| wants_schema).cloned();
                 self.create(&name, if_not_exists, |_| {
-                    bind::table(&name, &elements, &options).map(|(rows, table)| (rows, Some(table)))
+                    let (rows, table) = bind::table(&name, &elements, &options, schema.as_ref())?;
+                    Ok((rows, Some(table)))
                 })?;
             }
             Statement::CreateView { name, if_not_exists, query } => {
@@ -208,6 +235,18 @@ impl Session {
                 Ok(_) => _ = self.spec.params.insert(name, value),
                 Err(_) => return refuse(span, format!("'{name}' takes a time such as '10m'")),
             },
+            "table.local-time-zone" => {
+                let zone = Zone::named(&value).map_err(|why| SqlError::new(span, why))?;
+                let zone = Some(zone).filter(|it| !it.is_utc());
+                if zone != self.zone && !self.tables.0.is_empty() {
+                    return refuse(
+                        span,
+                        "a table keeps the time zone that it was created in, so set that first",
+                    );
+                }
+                self.zone = zone;
+                bind::set_zone(zone);
+            }
             "execution.runtime-mode" => match value.to_ascii_lowercase().as_str() {
                 mode @ ("batch" | "streaming") => self.is_batch = mode == "batch",
                 _ => return refuse(span, format!("'{name}' is 'streaming' or 'batch'")),
@@ -215,7 +254,7 @@ impl Session {
             _ => {
                 return refuse(
                     span,
-                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'take-over', 'grace', 'horizon', 'marker-interval' and 'execution.runtime-mode'",
+                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'take-over', 'grace', 'horizon', 'marker-interval', 'table.local-time-zone' and 'execution.runtime-mode'",
                 );
             }
         }
@@ -226,15 +265,23 @@ impl Session {
         &mut self,
         is_explained: bool,
         into: Option<(Ident, Vec<Ident>)>,
-        mut query: Query,
+        query: Query,
         span: Span,
     ) -> Result<Action> {
-        let limit = if into.is_none() { take_limit(&mut query) } else { None };
-        let result = self.tables.query(&query)?;
+        let (result, order) = match self.tables.ordered(&query)? {
+            (rows, order) if into.is_none() && (self.is_batch || order.keys.is_empty()) => {
+                (rows, order)
+            }
+            (rows, order) => (order.apply(rows, &query)?, Order::default()),
+        };
         let plan = |root, sink, job: &str| {
             let plan = plan(root, sink, job, span)?;
             match plan.root.guesses_first_rows() && self.version > Version::First {
                 true => refuse(span, UNKNOWN_FIRST_ROWS),
+                false if plan.root.lacks_order_of_arrival() => refuse(span, UNKNOWN_ARRIVAL),
+                false if !plan.fits(self.version) => {
+                    refuse(span, "earlier releases could not run this query")
+                }
                 false => Ok(plan),
             }
         };
@@ -243,7 +290,10 @@ impl Session {
         };
         let Some((name, columns)) = into else {
             let plan = plan(result.node, Table::default(), "select")?;
-            if limit.is_some() && plan.root.is_updating() && !self.is_batch {
+            if (order.limit.is_some() || order.offset > 0)
+                && plan.root.is_updating()
+                && !self.is_batch
+            {
                 return refuse(
                     span,
                     "this result changes, so it has no first rows for LIMIT to take",
@@ -253,7 +303,7 @@ impl Session {
                 explained(&plan)
             } else {
                 let select =
-                    Select::new(plan, &result.columns, limit, &self.spec.params, self.is_batch);
+                    Select::new(plan, &result.columns, order, &self.spec.params, self.is_batch);
                 Action::Select(Box::new(select))
             });
         };
@@ -266,7 +316,8 @@ impl Session {
             let table = self.former_tables.get(&name).ok()?.1.clone()?;
             let result = self.former_tables.query(&query).ok()?;
             let (root, sink) = bind::fit(result, table, &name, &columns).ok()?;
-            Some(FormerPlans::new(plan(root.clone(), sink, &job).ok()?, root))
+            let plan = plan(root.clone(), sink, &job).ok().filter(|it| it.fits(Version::Second))?;
+            Some(FormerPlans::new(plan, root))
         });
         let plan = plan(root, sink, &job)?;
         // An earlier version of plans would drop the format.
@@ -342,16 +393,13 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
     Ok(Plan { rekeys_in_order: plan.rekeys_table(), ..plan })
 }
 
-fn take_limit(query: &mut Query) -> Option<usize> {
-    let Some(LimitClause::LimitOffset {
-        limit: Some(ast::Expr::Value(limit)),
-        offset: None,
-        limit_by,
-    }) = &query.limit_clause
-    else {
-        return None;
-    };
-    let limit = limit.to_string().parse().ok().filter(|_| limit_by.is_empty())?;
-    query.limit_clause = None;
-    Some(limit)
+fn cleaned(text: &str) -> String {
+    with_line_feeds(text.strip_prefix('\u{feff}').unwrap_or(text))
+}
+
+fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
+        thread.expect("a thread can be started").join().expect("planning does not panic")
+    })
 }

@@ -101,6 +101,12 @@ impl<K: Key, T: Data + Clone> SortedLists<K, T> {
         Some(self.remove_at(key, path, last))
     }
 
+    /// Removes the first row.
+    pub fn remove_first(&mut self, key: &K) -> Option<T> {
+        let (path, ()) = self.search(key, |_| false, 1, |page| page.first().map(drop))?;
+        Some(self.remove_at(key, path, 0))
+    }
+
     /// Up to so many rows, from the first on.
     pub fn first(&mut self, key: &K, count: usize) -> Vec<T> {
         let mut rows = Vec::new();

@@ -4,7 +4,7 @@ use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
 use super::expr::{Binder, Call};
-use super::from::{Source, window_columns};
+use super::from::Source;
 use super::operators::{Checked, arithmetic, case};
 use super::{Column, Typed};
 use crate::error::{Result, refuse};
@@ -62,6 +62,9 @@ impl Binder<'_> {
         let sum_type = match (call.name.as_str(), arg.ty) {
             ("COUNT", _) => {
                 return Ok(column(AggregateFunction::Count, call.is_distinct, Type::BIGINT));
+            }
+            ("MIN" | "MAX", ty @ Type::Nested(_)) => {
+                return Err(format!("values of {ty} have no order"));
             }
             ("MIN", ty) => return Ok(column(AggregateFunction::Min, false, ty)),
             ("MAX", ty) => return Ok(column(AggregateFunction::Max, false, ty)),
@@ -126,14 +129,14 @@ impl Groups {
                 let width = windowed.input.node.width;
                 let bounds = Vec::from_iter((width..columns.len()).map(Expr::Column));
                 keys.retain(|it| !bounds.contains(it));
-                match windowed.windows {
-                    Windows::Fixed { size_ms, .. } => {
-                        let closed = columns[width..].iter_mut().zip(window_columns(size_ms));
-                        closed.for_each(|(column, open)| {
-                            column.time = open.time.map(|(least, _)| (least, least))
-                        });
+                if let Windows::Sessions { .. } = windowed.windows {
+                    windowed.check_sessions(&keys, &conditions)?;
+                } else {
+                    for (column, open) in
+                        columns[width..].iter_mut().zip(&windowed.columns[width..])
+                    {
+                        column.time = open.time.map(|(least, _)| (least, least));
                     }
-                    Windows::Sessions { .. } => windowed.check_sessions(&keys, &conditions)?,
                 }
                 let input = Source::Rows(windowed.input).lower(conditions)?;
                 (input, Operator::WindowAggregate(windowed.windows, aggregates), bounds)

@@ -1,15 +1,16 @@
 //! Expressions, by their syntax.
 
 use sqlparser::ast::{
-    self, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, InTarget, Spanned,
-    TrimWhereField, UnaryOperator,
+    self, AccessExpr, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, InTarget, Spanned,
+    Subscript, TrimWhereField, UnaryOperator,
 };
 
 use super::operators::{Checked, arithmetic, case, compare, test, uniform};
-use super::rank::RowNumber;
-use super::{Column, Typed, functions, literal, resolve};
+use super::over::OverCalls;
+use super::{Column, Typed, functions, literal, nested, resolve};
 use crate::error::{Result, SqlError, refuse, refuse_any};
 use crate::expr::{Arithmetic, Comparison, Expr, Function, Pattern, Rounding, TextFunction};
+use crate::names::is_same_name;
 use crate::plan::Aggregate;
 use crate::value::{Type, Value};
 
@@ -23,12 +24,14 @@ pub(super) struct Binder<'a> {
     pub columns: &'a [Column],
     /// The aggregates that it has met, if the clause may have any. Each stands for a column after the others.
     pub aggregates: Option<Vec<(Aggregate, Expr)>>,
+    /// The same for calls with `OVER`. A clause that has both is refused.
+    pub overs: Option<OverCalls<'a>>,
     depth: usize,
 }
 
 impl<'a> Binder<'a> {
     pub fn new(columns: &'a [Column]) -> Self {
-        Self { columns, aggregates: None, depth: 0 }
+        Self { columns, aggregates: None, overs: None, depth: 0 }
     }
 
     pub fn condition(&mut self, expr: &ast::Expr) -> Result<Expr> {
@@ -64,13 +67,17 @@ impl<'a> Binder<'a> {
     /// The outer error is an operand's, and the inner one is this expression's own.
     fn bind_form(&mut self, expr: &ast::Expr) -> Result<Checked> {
         use ast::Expr as Form;
-        let column =
-            |table, name| resolve(self.columns, table, name).map(|at| Ok(self.columns[at].at(at)));
         Ok(match expr {
-            Form::Identifier(name) => column(None, name)?,
-            Form::CompoundIdentifier(names) if names.len() == 2 => {
-                column(Some(&names[0]), &names[1])?
+            Form::Identifier(name) => self.path(&[name])?,
+            Form::CompoundIdentifier(names) => self.path(&Vec::from_iter(names))?,
+            Form::CompoundFieldAccess { root, access_chain } => self.access(root, access_chain)?,
+            Form::Array(ast::Array { elem, named: true }) if !elem.is_empty() => {
+                nested::array(self.bind_all(elem)?)
             }
+            Form::Prefixed { value, .. } if let Form::Array(parts) = &**value => {
+                nested::map(self.bind_all(&parts.elem)?)
+            }
+            Form::Tuple(fields) => nested::row(self.bind_all(fields)?),
             Form::Nested(inner) => Ok(self.bind(inner)?),
             Form::Value(value) => Ok(literal::value(value)?),
             Form::Interval(interval) => Ok(literal::interval(interval)?),
@@ -178,10 +185,50 @@ impl<'a> Binder<'a> {
             }
             Form::Function(function) => self.function(function)?,
             Form::Subquery(_) | Form::Exists { .. } | Form::In { .. } => {
-                Err("a subquery is supported only in FROM; use a join".into())
+                Err("a subquery is supported only in FROM, and after IN or NOT IN in one of the conditions that WHERE joins by AND. \
+                     Otherwise use a join".into())
             }
             _ => Err("this kind of expression is not supported; docs/sql.md lists what is".into()),
         })
+    }
+
+    /// A column, perhaps after its table's name, and then any fields within it.
+    fn path(&self, names: &[&ast::Ident]) -> Result<Checked> {
+        let is_named = |name: &str| is_same_name(name, &names[0].value);
+        let is_row =
+            || self.columns.iter().any(|it| is_named(&it.name) && it.ty.nested().is_some());
+        let (at, fields) = match names {
+            [table, name, fields @ ..] => match resolve(self.columns, Some(table), name) {
+                Err(_) if is_row() => (resolve(self.columns, None, table)?, &names[1..]),
+                found => (found?, fields),
+            },
+            _ => (resolve(self.columns, None, names[0])?, &[][..]),
+        };
+        Ok(fields.iter().try_fold(self.columns[at].at(at), |row, it| nested::field(row, &it.value)))
+    }
+
+    fn access(&mut self, root: &ast::Expr, chain: &[AccessExpr]) -> Result<Checked> {
+        fn name(step: &AccessExpr) -> Option<&ast::Ident> {
+            if let AccessExpr::Dot(ast::Expr::Identifier(name)) = step { Some(name) } else { None }
+        }
+        let (mut value, rest) = match root {
+            ast::Expr::Identifier(first) => {
+                let names = Vec::from_iter([first].into_iter().chain(chain.iter().map_while(name)));
+                (self.path(&names)?, &chain[names.len() - 1..])
+            }
+            _ => (Ok(self.bind(root)?), chain),
+        };
+        for step in rest {
+            let Ok(whole) = value else { break };
+            value = match (step, name(step)) {
+                (_, Some(name)) => nested::field(whole, &name.value),
+                (AccessExpr::Subscript(Subscript::Index { index }), _) => {
+                    nested::element(whole, self.bind(index)?)
+                }
+                _ => Err("only a field's name may follow a dot, and only one index may stand in brackets".into()),
+            };
+        }
+        Ok(value)
     }
 
     fn is(
@@ -242,8 +289,8 @@ impl<'a> Binder<'a> {
 
     fn function(&mut self, function: &ast::Function) -> Result<Checked> {
         let call = Call::new(function)?;
-        if function.over.is_some() {
-            return Ok(Err(RowNumber::USAGE.into()));
+        if let Some(over) = &function.over {
+            return self.over(&call, function, over);
         } else if let Some(aggregate) = self.aggregate(&call, function.filter.as_deref())? {
             return Ok(aggregate);
         } else if call.is_distinct || call.has_star || function.filter.is_some() {

@@ -8,14 +8,21 @@ use sqlparser::tokenizer::Span;
 use super::expr::{Binder, Call};
 use super::join::Joined;
 use super::lookup::LookupJoin;
-use super::{Column, Relation, Tables, Typed, rank, time_of};
+use super::operators::Checked;
+use super::{Column, Relation, Tables, Typed, rank, time_of, unnest};
 use crate::error::{Result, refuse, refuse_any};
 use crate::expr::Expr;
-use crate::plan::{Node, Operator, Windows};
-use crate::value::{Type, Value};
+use crate::plan::{Calendar, Node, Operator, Windows};
+use crate::value::time::DAY_MS;
+use crate::value::{Type, Value, Zone};
 
 /// A row may be in so many hopping windows.
 const MAX_OVERLAP: i64 = 100_000;
+/// The same for those with an offset or a time zone, in each of which it is counted by itself.
+const MAX_CALENDAR_OVERLAP: i64 = 1_000;
+const USAGE: &str = "write TUMBLE(TABLE name, DESCRIPTOR(time), size), HOP(TABLE name, DESCRIPTOR(time), slide, size) \
+                     or CUMULATE(TABLE name, DESCRIPTOR(time), step, size), each perhaps with an offset at its end, \
+                     or SESSION(TABLE name PARTITION BY key, DESCRIPTOR(time), gap)";
 const SESSION_USAGE: &str = "SESSION must be aggregated at once: GROUP BY window_start, window_end and just the \
                              columns of its PARTITION BY. To filter its rows, give it a view";
 
@@ -31,7 +38,7 @@ pub(super) struct Windowed {
     pub input: Relation,
     pub windows: Windows,
     partition: Vec<Expr>,
-    columns: Vec<Column>,
+    pub columns: Vec<Column>,
     span: Span,
 }
 
@@ -43,11 +50,60 @@ impl Windowed {
     }
 }
 
-/// The columns that a row gets from its window.
-pub(super) fn window_columns(size_ms: i64) -> [Column; 3] {
-    [("window_start", 1 - size_ms), ("window_end", 1), ("window_time", 0)].map(|(name, least)| {
-        Column { time: Some((least, least + size_ms - 1)), ..Column::new(name, Type::Timestamp) }
-    })
+/// The columns that a row gets from its window. Its time is of this type.
+fn window_columns(windows: Windows, ty: Type) -> [Column; 3] {
+    let (size_ms, is_local, grows) = match windows {
+        Windows::Fixed { size_ms, .. } | Windows::Sessions { gap_ms: size_ms } => {
+            (size_ms, false, false)
+        }
+        Windows::Calendar(it) => (it.size_ms, it.zone.is_some(), it.step_ms < it.size_ms),
+    };
+    // A window in a zone is longer if the clocks go back within it.
+    let longest_ms = size_ms + if is_local { DAY_MS } else { 0 };
+    let column = |name, ty, least: i64, has_time: bool| Column {
+        time: has_time.then_some((least, least + longest_ms - 1)),
+        ..Column::new(name, ty)
+    };
+    [
+        column("window_start", Type::Timestamp, 1 - size_ms, !is_local && !grows),
+        column("window_end", Type::Timestamp, 1, !is_local),
+        column("window_time", ty, 0, true),
+    ]
+}
+
+/// The windows that a function of this name makes with these intervals.
+fn windows_of(name: &str, lengths: &[i64], zone: Option<Zone>) -> Checked<Windows> {
+    let (size_ms, slide_ms, step_ms, offset) = match (name, lengths) {
+        _ if lengths.iter().take(if name == "TUMBLE" { 1 } else { 2 }).any(|&it| it <= 0) => {
+            return Err("a window's length must be a positive interval".into());
+        }
+        ("SESSION", &[gap_ms]) if zone.is_none() => return Ok(Windows::Sessions { gap_ms }),
+        ("SESSION", [_]) => {
+            return Err(
+                "SESSION by a TIMESTAMP_LTZ is not supported in a time zone other than UTC".into(),
+            );
+        }
+        ("TUMBLE", &[size_ms, ref offset @ ..]) => (size_ms, size_ms, size_ms, offset),
+        ("HOP", &[slide_ms, size_ms, ref offset @ ..]) => (size_ms, slide_ms, size_ms, offset),
+        ("CUMULATE", &[step_ms, size_ms, ref offset @ ..]) => (size_ms, size_ms, step_ms, offset),
+        _ => return Err(USAGE.into()),
+    };
+    let offset_ms = offset.first().map_or(0, |it| it.rem_euclid(slide_ms));
+    let is_plain = offset_ms == 0 && zone.is_none();
+    let most = if is_plain { MAX_OVERLAP } else { MAX_CALENDAR_OVERLAP };
+    if offset.len() > 1 {
+        Err(USAGE.into())
+    } else if size_ms % step_ms != 0 {
+        Err("CUMULATE's size must be a multiple of its step".into())
+    } else if size_ms / slide_ms > most || size_ms / step_ms > MAX_OVERLAP {
+        Err(format!(
+            "a row may be in at most {MAX_OVERLAP} windows, or {MAX_CALENDAR_OVERLAP} of HOP's with an offset or a time zone"
+        ))
+    } else if is_plain && step_ms == size_ms {
+        Ok(Windows::Fixed { size_ms, slide_ms })
+    } else {
+        Ok(Windows::Calendar(Calendar { size_ms, slide_ms, step_ms, offset_ms, zone }))
+    }
 }
 
 impl Source {
@@ -69,16 +125,16 @@ impl Source {
             Self::Rows(relation) => Ok(rank::filter(relation.node, conditions)),
             Self::Join(join) => join.lower(conditions),
             Self::Lookup(join) => join.lower(conditions),
-            Self::Windows(Windowed {
-                input,
-                windows: Windows::Fixed { size_ms, slide_ms },
-                columns,
-                ..
-            }) => Ok(input
-                .node
-                .then(Operator::AssignWindows { size_ms, slide_ms }, 0, columns.len())
-                .filter(conditions)),
-            Self::Windows(sessions) => refuse(sessions.span, SESSION_USAGE),
+            Self::Windows(Windowed { input, windows, columns, span, .. }) => {
+                let operator = match windows {
+                    Windows::Fixed { size_ms, slide_ms } => {
+                        Operator::AssignWindows { size_ms, slide_ms }
+                    }
+                    Windows::Calendar(calendar) => Operator::AssignCalendar(calendar),
+                    Windows::Sessions { .. } => return refuse(span, SESSION_USAGE),
+                };
+                Ok(input.node.then(operator, 0, columns.len()).filter(conditions))
+            }
         }
     }
 }
@@ -89,6 +145,10 @@ impl Tables {
             return refuse(span, "a SELECT needs FROM and a table");
         };
         rest.iter().try_fold(self.joined(first)?, |left, right| {
+            if unnest::is_unnest(&right.relation) {
+                return self
+                    .with_joins(unnest::join(left, &right.relation, false, None)?, &right.joins);
+            }
             let (sides, span) = ([left, self.joined(right)?], right.span());
             Ok(Source::Join(Box::new(Joined { sides, is_outer: [false; 2], on: Vec::new(), span })))
         })
@@ -98,8 +158,12 @@ impl Tables {
         if let TableFactor::Table { version: Some(_), name, .. } = &tables.relation {
             return refuse(name.span(), "FOR SYSTEM_TIME AS OF is for the table that follows JOIN");
         }
-        tables.joins.iter().try_fold(self.factor(&tables.relation)?, |left, join| {
-            let (sides, span) = ([left, self.factor(&join.relation)?], join.relation.span());
+        self.with_joins(self.factor(&tables.relation)?, &tables.joins)
+    }
+
+    fn with_joins(&self, first: Source, joins: &[ast::Join]) -> Result<Source> {
+        joins.iter().try_fold(first, |left, join| {
+            let span = join.relation.span();
             let (is_outer, constraint) = match &join.join_operator {
                 JoinOperator::Join(it) | JoinOperator::Inner(it) | JoinOperator::CrossJoin(it) => {
                     ([false, false], it)
@@ -109,14 +173,18 @@ impl Tables {
                 JoinOperator::FullOuter(it) => ([true, true], it),
                 _ => return refuse(span, "a join is INNER, LEFT, RIGHT or FULL"),
             };
-            let columns = Vec::from_iter(sides.iter().flat_map(Source::columns));
-            let on = match constraint {
-                JoinConstraint::On(condition) => {
-                    Binder::new(&columns).condition(condition)?.conjuncts()
-                }
-                JoinConstraint::None => Vec::new(),
+            let condition = match constraint {
+                JoinConstraint::On(condition) => Some(condition),
+                JoinConstraint::None => None,
                 _ => return refuse(span, "write this join's condition with ON"),
             };
+            if unnest::is_unnest(&join.relation) && !is_outer[1] {
+                return unnest::join(left, &join.relation, is_outer[0], condition);
+            }
+            let sides = [left, self.factor(&join.relation)?];
+            let columns = Vec::from_iter(sides.iter().flat_map(Source::columns));
+            let on = condition.map(|it| Binder::new(&columns).condition(it)).transpose()?;
+            let on = on.map_or(Vec::new(), Expr::conjuncts);
             if let TableFactor::Table { version: Some(version), .. } = &join.relation {
                 let join = LookupJoin::new(sides, version, is_outer, on, span)?;
                 return Ok(Source::Lookup(Box::new(join)));
@@ -127,6 +195,10 @@ impl Tables {
 
     fn factor(&self, factor: &TableFactor) -> Result<Source> {
         match factor {
+            _ if unnest::is_unnest(factor) => refuse(
+                factor.span(),
+                "UNNEST follows a table, after a comma, CROSS JOIN or LEFT JOIN",
+            ),
             TableFactor::Table {
                 name,
                 alias,
@@ -177,21 +249,19 @@ impl Tables {
             }
             _ => refuse(
                 factor.span(),
-                "FROM takes tables, views, subqueries, TUMBLE, HOP and SESSION",
+                "FROM takes tables, views, subqueries, UNNEST, TUMBLE, HOP, CUMULATE and SESSION",
             ),
         }
     }
 
     fn windowed(&self, call: Call<'_>, alias: Option<&TableAlias>, span: Span) -> Result<Source> {
-        let usage = "write TUMBLE(TABLE name, DESCRIPTOR(time), size), HOP(TABLE name, DESCRIPTOR(time), slide, size) \
-                     or SESSION(TABLE name PARTITION BY key, DESCRIPTOR(time), gap)";
         let [
             ast::Expr::Prefixed { prefix: name, value },
             ast::Expr::Function(descriptor @ ast::Function { filter: None, over: None, .. }),
             lengths @ ..,
         ] = &call.args[..]
         else {
-            return refuse(span, usage);
+            return refuse(span, USAGE);
         };
         let descriptor = Call::new(descriptor)?;
         refuse_any(
@@ -201,13 +271,12 @@ impl Tables {
         let (ast::Expr::Tuple(partition), "DESCRIPTOR", &[time]) =
             (&**value, descriptor.name.as_str(), &descriptor.args[..])
         else {
-            return refuse(span, usage);
+            return refuse(span, USAGE);
         };
         let input = self.get(name)?.0.clone();
         let mut binder = Binder::new(&input.columns);
-        if !matches!(time_of(&binder.bind(time)?.expr, &input.columns), Some((_, 0, 0)))
-            || input.node.is_updating()
-        {
+        let Typed { expr, ty } = binder.bind(time)?;
+        if !matches!(time_of(&expr, &input.columns), Some((_, 0, 0))) || input.node.is_updating() {
             return refuse(
                 time.span(),
                 format!(
@@ -218,33 +287,20 @@ impl Tables {
         }
         let length_ms = |length: &&ast::Expr| match Binder::new(&[]).bind(length)? {
             Typed {
-                expr: Expr::Literal(Value::Integer(ms @ 1..0x1_0000_0000_0000)),
+                expr: Expr::Literal(Value::Integer(ms @ -0x1_0000_0000_0000..0x1_0000_0000_0000)),
                 ty: Type::Interval,
                 ..
             } => Ok(ms),
-            _ => refuse(
-                length.span(),
-                "this must be a positive interval, such as INTERVAL '10' SECOND",
-            ),
+            _ => refuse(length.span(), "this must be an interval, such as INTERVAL '10' SECOND"),
         };
-        let windows = match (
-            call.name.as_str(),
-            &lengths.iter().map(length_ms).collect::<Result<Vec<_>>>()?[..],
-            partition.len(),
-        ) {
-            ("TUMBLE", &[size_ms], 0) => Windows::Fixed { size_ms, slide_ms: size_ms },
-            ("HOP", &[slide_ms, size_ms], 0) if size_ms / slide_ms <= MAX_OVERLAP => {
-                Windows::Fixed { size_ms, slide_ms }
-            }
-            ("HOP", [_, _], 0) => {
-                return refuse(span, format!("a row may be in at most {MAX_OVERLAP} windows"));
-            }
-            ("SESSION", &[gap_ms], _) => Windows::Sessions { gap_ms },
-            _ => return refuse(span, usage),
-        };
+        let lengths = lengths.iter().map(length_ms).collect::<Result<Vec<_>>>()?;
+        if call.name != "SESSION" && !partition.is_empty() {
+            return refuse(span, USAGE);
+        }
+        let zone = if let Type::Zoned(zone) = ty { Some(zone) } else { None };
+        let windows = windows_of(&call.name, &lengths, zone).or_else(|why| refuse(span, why))?;
         let partition = binder.bind_all(partition)?.into_iter().map(|it| it.expr).collect();
-        let (Windows::Fixed { size_ms, .. } | Windows::Sessions { gap_ms: size_ms }) = windows;
-        let mut columns = [&input.columns[..], &window_columns(size_ms)].concat();
+        let mut columns = [&input.columns[..], &window_columns(windows, ty)].concat();
         rename(&mut columns, &name.value, alias)?;
         Ok(Source::Windows(Windowed { input, windows, partition, columns, span }))
     }

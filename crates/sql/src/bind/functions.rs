@@ -1,14 +1,15 @@
 //! Scalar functions, by their names.
 
-use super::Typed;
 use super::operators::{Checked, arithmetic, case, compare, uniform, unify_choices};
+use super::zone::instant_type;
+use super::{Typed, nested};
 use crate::expr::{
-    Arithmetic, Comparison, Expr, Function, Math, Pattern, Regexp, RegexpFunction, Rounding,
+    Arithmetic, Comparison, Expr, Function, Hash, Math, Pattern, Regexp, RegexpFunction, Rounding,
     TextFunction, binds_as_format_21,
 };
 use crate::value::decimal::MAX_PRECISION;
 use crate::value::time::{self, Unit};
-use crate::value::{Type, Value};
+use crate::value::{Type, Value, Zone};
 
 const INT: Type = Type::Integer(32);
 
@@ -19,8 +20,11 @@ pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
         |function| unify_choices(args.clone()).map(|(args, ty)| Typed::call(function, args, ty));
     match (name, &args[..]) {
         ("COALESCE", [_, ..]) | ("IFNULL", [_, _]) => choice(Function::Coalesce),
-        ("GREATEST", [_, ..]) => choice(Function::Greatest),
-        ("LEAST", [_, ..]) => choice(Function::Least),
+        ("GREATEST" | "LEAST", [_, ..]) => {
+            let chosen =
+                choice(if name == "LEAST" { Function::Least } else { Function::Greatest })?;
+            nested::check_order(chosen.ty).map(|()| chosen)
+        }
         ("IF", [condition, _, _]) => case(vec![condition.clone()], args[1..].into()),
         ("NULLIF", [value, other]) => case(
             vec![compare(Comparison::Equal, value.clone(), other.clone())?],
@@ -55,6 +59,20 @@ pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
             })?;
             uniform(Function::FormatTime(pattern), vec![time.clone()], Type::Timestamp, Type::Text)
         }
+        ("CONVERT_TZ", [_, zones @ ..]) if zones.len() == 2 => {
+            for zone in zones.iter().filter_map(|it| constant_text(it).ok()) {
+                Zone::named(&zone)?;
+            }
+            uniform(Function::ConvertZone(()), args.clone(), Type::Text, Type::Text)
+        }
+        ("SHA2", [text, bits]) => match constant_integer(bits)? {
+            bits @ (224 | 256 | 384 | 512) => call(&format!("SHA{bits}"), vec![text.clone()]),
+            _ => Err("SHA2 has 224, 256, 384 or 512 bits".into()),
+        },
+        (_, [_]) if let Some(hash) = Hash::named(name) => {
+            uniform(Function::Hash(hash), args.clone(), Type::Text, Type::Text)
+        }
+        _ if let Some(call) = nested::function(name, &args) => call,
         (_, [time]) if Unit::named(name).is_some() => extract(name, time.clone()),
         _ => call_on_text(name, &args),
     }
@@ -65,10 +83,10 @@ fn epoch_time(count: Typed, places: u32) -> Checked {
     if binds_as_format_21() {
         let unit_ms = Typed::new(Expr::integer(10_i64.pow(places)), INT);
         let ms = arithmetic(Arithmetic::Multiply, count, unit_ms)?;
-        return Ok(Typed::new(ms.cast(Type::BIGINT).expr, Type::Timestamp));
+        return Ok(Typed::new(ms.cast(Type::BIGINT).expr, instant_type()));
     }
     let function = Function::EpochTime(places as i32 - i32::from(count.ty.scale()));
-    Ok(Typed::call(function, [count.expr], Type::Timestamp))
+    Ok(Typed::call(function, [count.expr], instant_type()))
 }
 
 /// The `texts` are the arguments that the function takes for each row.
@@ -141,7 +159,7 @@ fn call_on_text(name: &str, args: &[Typed]) -> Checked {
                 .ok_or("a path is written like '$.items[0].price'")?;
             call(TextFunction::JsonValue(path), &args[..1], 1, Type::Text)
         }
-        ("TUMBLE" | "HOP" | "SESSION", _) => Err(format!(
+        ("TUMBLE" | "HOP" | "CUMULATE" | "SESSION", _) => Err(format!(
             "write FROM TABLE({name}(TABLE name, DESCRIPTOR(time), ...)), and GROUP BY window_start, window_end"
         )),
         _ => {
@@ -230,6 +248,9 @@ fn length_of(unit: &str) -> Checked<Expr> {
 }
 
 pub(super) fn round_time(rounding: Rounding, time: Typed, unit: &str) -> Checked {
+    if let zoned @ Type::Zoned(_) = time.ty {
+        return Ok(round_time(rounding, time.cast(Type::Timestamp), unit)?.cast(zoned));
+    }
     let ty =
         if time.ty == Type::Date && !binds_as_format_21() { Type::Date } else { Type::Timestamp };
     Ok(Typed::call(Function::Round(rounding), [time.widen(Type::Timestamp)?, length_of(unit)?], ty))
@@ -237,10 +258,11 @@ pub(super) fn round_time(rounding: Rounding, time: Typed, unit: &str) -> Checked
 
 pub(super) fn time_between(unit: &str, mut times: Vec<Typed>) -> Checked {
     times.reverse();
+    let ty = times.iter().map(|it| it.ty).find(|it| matches!(it, Type::Zoned(_)));
     let ms = uniform(
         Function::Arithmetic(Arithmetic::Subtract, 0),
         times,
-        Type::Timestamp,
+        ty.unwrap_or(Type::Timestamp),
         Type::BIGINT,
     )?;
     arithmetic(Arithmetic::Divide, ms, Typed::new(length_of(unit)?, Type::BIGINT))

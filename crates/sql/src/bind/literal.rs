@@ -1,16 +1,34 @@
 //! Constants, and the names of types.
 
-use sqlparser::ast::{self, DataType, Spanned};
+use sqlparser::ast::{self, ArrayElemTypeDef, DataType, Spanned};
 use sqlparser::tokenizer::Span;
 
-use super::Typed;
+use super::zone::instant_type;
+use super::{Typed, nested};
 use crate::error::{Result, SqlError, refuse};
 use crate::expr::{Expr, binds_as_format_21};
 use crate::value::decimal::{self, MAX_PRECISION};
 use crate::value::time::Unit;
-use crate::value::{Type, Value, cast};
+use crate::value::{Nested, Type, Value, cast};
 
 pub(super) fn data_type(ty: &DataType, span: Span) -> Result<Type> {
+    let nested = match ty {
+        DataType::Array(ArrayElemTypeDef::AngleBracket(item)) => {
+            Nested::Array(data_type(item, span)?)
+        }
+        DataType::Map(key, value, _) => Nested::Map(data_type(key, span)?, data_type(value, span)?),
+        DataType::Struct(fields, _) => {
+            let name =
+                |it: &ast::StructField| it.field_name.clone().map_or(String::new(), |it| it.value);
+            let fields = fields.iter().map(|it| Ok((name(it), data_type(&it.field_type, span)?)));
+            Nested::Row(fields.collect::<Result<_>>()?)
+        }
+        _ => return scalar_type(ty, span),
+    };
+    nested::checked(nested).map(Type::Nested).map_err(|why| SqlError::new(span, why))
+}
+
+fn scalar_type(ty: &DataType, span: Span) -> Result<Type> {
     let text = ty.to_string().to_ascii_uppercase();
     let (name, sizes) =
         text.strip_suffix(')').and_then(|it| it.split_once('(')).unwrap_or((&text, ""));
@@ -40,13 +58,14 @@ pub(super) fn data_type(ty: &DataType, span: Span) -> Result<Type> {
         ("DOUBLE" | "DOUBLE PRECISION" | "FLOAT", []) => Type::Double,
         ("STRING" | "VARCHAR" | "TEXT", _) => Type::Text,
         ("DATE", []) => Type::Date,
-        ("TIMESTAMP" | "TIMESTAMP_LTZ", [] | [3]) => Type::Timestamp,
+        ("TIMESTAMP", [] | [3]) => Type::Timestamp,
+        ("TIMESTAMP_LTZ", [] | [3]) => instant_type(),
         _ => {
             return refuse(
                 span,
                 format!(
                     "the type {ty} is not supported; there are BOOLEAN, TINYINT, SMALLINT, INT, BIGINT, DECIMAL, DOUBLE, \
-                 STRING, DATE and TIMESTAMP(3). Read nested JSON as a STRING, and take it apart with JSON_VALUE"
+                 STRING, DATE, TIMESTAMP(3), TIMESTAMP_LTZ(3), ROW, ARRAY and MAP"
                 ),
             );
         }
@@ -54,7 +73,11 @@ pub(super) fn data_type(ty: &DataType, span: Span) -> Result<Type> {
 }
 
 pub(super) fn typed_text(text: &str, ty: Type, span: Span) -> Result<Typed> {
-    let value = cast::parse(text, ty).map_err(|fault| SqlError::new(span, fault))?;
+    let value = match ty {
+        Type::Zoned(_) => cast::cast(&Value::text(text), Type::Text, ty),
+        _ => cast::parse(text, ty),
+    };
+    let value = value.map_err(|fault| SqlError::new(span, fault))?;
     Ok(Typed::new(Expr::Literal(value), ty))
 }
 

@@ -5,21 +5,31 @@
 mod aggregate;
 mod expr;
 mod from;
+mod from_schema;
 mod functions;
 mod join;
 mod literal;
 mod lookup;
+mod nested;
 mod operators;
+mod order;
+mod over;
 mod rank;
 mod select;
+mod subquery;
 mod table;
+mod unnest;
+mod zone;
 
 use std::collections::BTreeMap;
 
 use sqlparser::ast::Ident;
 
+pub(crate) use from_schema::StreamSchema;
+pub(crate) use order::Order;
 pub(crate) use rank::check_limits;
-pub(crate) use table::{fit, table};
+pub(crate) use table::{fit, stream_of, table};
+pub(crate) use zone::set_zone;
 
 use crate::error::{Result, refuse};
 use crate::expr::{Arithmetic, Expr, Function, binds_as_format_21};

@@ -1,6 +1,6 @@
 //! The types of operators' results, and the conversions that their operands need. Decimals follow Flink's rules.
 
-use super::Typed;
+use super::{Typed, nested};
 use crate::expr::{Arithmetic, Comparison, DecimalSum, Expr, Function, binds_as_format_21};
 use crate::value::decimal::MAX_PRECISION;
 use crate::value::time::DAY_MS;
@@ -16,9 +16,15 @@ impl Typed {
     /// Converts it where that loses nothing and needs no `CAST`.
     pub(super) fn widen(self, to: Type) -> Checked<Expr> {
         match (&self.expr, self.ty.common(to)) {
-            (Expr::Literal(Value::Text(text)), _) if to.is_instant() => {
+            (Expr::Literal(text @ Value::Text(_)), _)
+                if matches!(to, Type::Zoned(_)) && self.ty == Type::Text =>
+            {
+                cast::cast(text, Type::Text, to).map(Expr::Literal)
+            }
+            (Expr::Literal(Value::Text(text)), _) if to.is_instant() && self.ty == Type::Text => {
                 cast::parse(text, to).map(Expr::Literal)
             }
+            (_, Some(Type::Zoned(_))) if to == Type::Timestamp => Ok(self.cast(to).expr),
             (_, Some(common)) if common == to => Ok(self.cast(to).expr),
             _ => Err(format!("{to} is needed here, and not {}; CAST may convert it", self.ty)),
         }
@@ -81,6 +87,9 @@ pub(super) fn test(function: Function, args: Vec<Typed>) -> Checked {
 }
 
 pub(super) fn compare(comparison: Comparison, left: Typed, right: Typed) -> Checked {
+    if let Comparison::Less | Comparison::AtMost = comparison {
+        nested::check_order(left.ty)?;
+    }
     test(Function::Compare(comparison), vec![left, right])
 }
 
@@ -112,7 +121,7 @@ pub(super) fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Che
     let common = left.ty.common(right.ty).filter(|it| it.is_number());
     Ok(match (operator, left.ty, right.ty, common) {
         (_, Type::Null, ty, _) | (_, ty, Type::Null, _) => Typed::new(Expr::NULL, ty),
-        (Add, Type::Interval, Type::Date | Type::Timestamp, _) => {
+        (Add, Type::Interval, Type::Date | Type::Timestamp | Type::Zoned(_), _) => {
             return arithmetic(Add, right, left);
         }
         (Add | Subtract, Type::Date, Type::Interval, _) if is_whole_days(&right.expr) => {
@@ -121,6 +130,7 @@ pub(super) fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Che
         (Add | Subtract, Type::Date | Type::Timestamp, Type::Interval, _) => {
             call(left, right, 0, Type::Timestamp)
         }
+        (Add | Subtract, ty @ Type::Zoned(_), Type::Interval, _) => call(left, right, 0, ty),
         (Add | Subtract, Type::Interval, Type::Interval, _)
         | (Multiply, Type::Interval, Type::Integer(_), _)
         | (Multiply, Type::Integer(_), Type::Interval, _) => call(left, right, 0, Type::Interval),

@@ -1,21 +1,22 @@
 //! `ROW_NUMBER`. The query around it must limit the number, which makes it a top-N.
 
-use sqlparser::ast::{self, OrderBySort, Spanned, WindowSpec, WindowType};
+use sqlparser::ast::{self, Spanned, WindowSpec, WindowType};
 
 use super::expr::{Binder, Call};
-use super::{Column, time_of};
-use crate::error::{Result, refuse};
+use super::order::sort_key;
+use super::{Column, nested, time_of};
+use crate::error::{Result, SqlError};
 use crate::expr::{Comparison, Expr, Function, binds_as_format_21};
-use crate::plan::{Node, Operator, SortKey, TopN};
+use crate::plan::{Node, Operator, TopN};
 use crate::value::Value;
 
-const MAX_LIMIT: usize = 10_000;
+pub(super) const MAX_LIMIT: usize = 10_000;
 
 pub(super) struct RowNumber<'a>(&'a WindowSpec);
 
 impl<'a> RowNumber<'a> {
-    pub const USAGE: &'static str = "OVER is supported only as one whole column `ROW_NUMBER() OVER (PARTITION BY ... ORDER BY ...) AS n` \
-         of a subquery without GROUP BY. The query around it must then have `WHERE n <= N`, with N from 1 to 10000";
+    pub const USAGE: &'static str = "ROW_NUMBER is supported only as one whole column `ROW_NUMBER() OVER (PARTITION BY ... ORDER BY ...) AS n` \
+         of a subquery without GROUP BY or another OVER. The query around it must then have `WHERE n <= N`, with N from 1 to 10000";
 
     pub fn of(expr: &'a ast::Expr) -> Option<Self> {
         let ast::Expr::Function(
@@ -43,19 +44,12 @@ impl<'a> RowNumber<'a> {
             bind(self.0.partition_by.iter().collect())?,
             bind(self.0.order_by.iter().map(|it| &it.expr).collect())?,
         );
-        let sort_key = |(by, column): (&ast::OrderByExpr, usize)| match by.options.sort {
-            Some(OrderBySort::Using(_)) => refuse(by.span(), "an order is ASC or DESC"),
-            ref sort => {
-                let is_descending = *sort == Some(OrderBySort::Desc);
-                Ok(SortKey {
-                    column,
-                    is_descending,
-                    are_nulls_first: by.options.nulls_first.unwrap_or(!is_descending),
-                })
-            }
-        };
-        let mut order =
-            self.0.order_by.iter().zip(input.width..).map(sort_key).collect::<Result<Vec<_>>>()?;
+        let by = self.0.order_by.iter().zip(input.width..);
+        let mut order = by.map(|(by, at)| sort_key(by, at)).collect::<Result<Vec<_>>>()?;
+        for by in &self.0.order_by {
+            nested::check_order(binder.bind(&by.expr)?.ty)
+                .map_err(|why| SqlError::new(by.span(), why))?;
+        }
 
         let only_grows = !input.is_updating();
         let sole = if let [Expr::Column(at)] = sorted_by[..] {
@@ -67,13 +61,7 @@ impl<'a> RowNumber<'a> {
             order[0].is_descending && sole.is_some_and(|it| it.is_arrival || it.time.is_some());
         let is_first_to_arrive = !is_newest_first && sole.is_some_and(|it| it.is_arrival);
         // A table's own time is a key like any other, as when duplicates are told by an id and a time.
-        let can_close = only_grows
-            && input.all().iter().any(|it| {
-                matches!(
-                    it.operator,
-                    Operator::AssignWindows { .. } | Operator::WindowAggregate(..)
-                )
-            });
+        let can_close = only_grows && input.all().iter().any(|it| it.operator.has_windows());
         let window = keys
             .iter()
             .enumerate()

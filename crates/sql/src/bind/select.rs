@@ -9,7 +9,9 @@ use sqlparser::tokenizer::Span;
 use super::aggregate::Groups;
 use super::expr::Binder;
 use super::from::rename;
+use super::over::OverCalls;
 use super::rank::RowNumber;
+use super::subquery::Membership;
 use super::{Column, Relation, Tables, Typed};
 use crate::error::{Result, refuse, refuse_any};
 use crate::expr::Expr;
@@ -29,26 +31,24 @@ struct Item {
 
 impl Tables {
     pub fn query(&self, query: &Query) -> Result<Relation> {
+        let (rows, order) = self.ordered(query)?;
+        order.apply(rows, query)
+    }
+
+    /// The query with this `body`, and without its `ORDER BY` and `LIMIT`.
+    pub(super) fn unordered(&self, query: &Query, body: &SetExpr) -> Result<Relation> {
         let Query {
             with,
-            body,
-            order_by,
-            limit_clause,
-            fetch,
+            body: _,
+            order_by: _,
+            limit_clause: _,
+            fetch: _,
             locks,
             for_clause,
             settings,
             format_clause,
             pipe_operators,
         } = query;
-        if order_by.is_some() || limit_clause.is_some() || fetch.is_some() {
-            let span = order_by.as_ref().map_or_else(|| query.span(), Spanned::span);
-            return refuse(
-                span,
-                "a stream has no end, so it cannot be sorted or cut short. Use ROW_NUMBER for its first rows. \
-                                 Only a bare SELECT may end in a LIMIT",
-            );
-        }
         if for_clause.is_some()
             || settings.is_some()
             || format_clause.is_some()
@@ -97,23 +97,38 @@ impl Tables {
     fn select(&self, select: &ast::Select) -> Result<Relation> {
         let span = select.select_token.0.span;
         let group_by = check_clauses(select, span)?;
-        let source = self.source(&select.from, span)?;
+        let mut source = self.source(&select.from, span)?;
+        let (memberships, others) =
+            select.selection.as_ref().map(Membership::split).unwrap_or_default();
         let mut columns = source.columns();
+        let mut conditions = Vec::new();
+        for condition in
+            if memberships.is_empty() { Vec::from_iter(&select.selection) } else { others }
+        {
+            conditions.extend(Binder::new(&columns).condition(condition)?.conjuncts());
+        }
+        if !memberships.is_empty() {
+            source = self.members(source, std::mem::take(&mut conditions), &memberships)?;
+            columns = source.columns();
+        }
         let mut binder = Binder::new(&columns);
-        let conditions = select
-            .selection
-            .as_ref()
-            .map(|it| binder.condition(it))
-            .transpose()?
-            .map_or(Vec::new(), Expr::conjuncts);
         let keys = Vec::from_iter(binder.bind_all(group_by)?.into_iter().map(|it| it.expr));
         binder.aggregates = Some(Vec::new());
+        binder.overs = Some(OverCalls::new(&select.named_window));
         let (mut items, row_number) = items(&select.projection, &mut binder)?;
+        let overs = binder.overs.take().expect("it was given them");
+        overs.check_names()?;
         let having =
             select.having.as_ref().map(|it| Ok((binder.condition(it)?, it.span()))).transpose()?;
         let aggregates = binder.aggregates.unwrap_or_default();
 
         let is_grouped = keys.len() + aggregates.len() > 0 || having.is_some();
+        if let Some(span) = overs.span.filter(|_| is_grouped || row_number.is_some()) {
+            return refuse(
+                span,
+                "OVER cannot stand beside GROUP BY or ROW_NUMBER; put one of them into a subquery",
+            );
+        }
         let (node, exprs) = if is_grouped {
             if let Some((at, _)) = row_number {
                 return refuse(items[at].span, RowNumber::USAGE);
@@ -128,7 +143,7 @@ impl Tables {
             columns = groups.columns;
             (groups.node.filter(Vec::from_iter(having)), exprs)
         } else {
-            let mut node = source.lower(conditions)?;
+            let mut node = overs.plan(source.lower(conditions)?)?;
             if let Some((at, row_number)) = row_number {
                 node = row_number.plan(node, &mut columns)?;
                 items[at].value.expr = Expr::Column(node.width - 1);
@@ -166,7 +181,7 @@ fn check_clauses(select: &ast::Select, span: Span) -> Result<&[ast::Expr]> {
         cluster_by,
         distribute_by,
         sort_by,
-        named_window,
+        named_window: _,
         qualify,
         value_table_mode,
     } = select;
@@ -186,7 +201,6 @@ fn check_clauses(select: &ast::Select, span: Span) -> Result<&[ast::Expr]> {
                 "CONNECT, CLUSTER, DISTRIBUTE or SORT BY",
                 connect_by.len() + cluster_by.len() + distribute_by.len() + sort_by.len() > 0,
             ),
-            ("WINDOW", !named_window.is_empty()),
             ("QUALIFY", qualify.is_some()),
         ],
     )?;
@@ -215,6 +229,12 @@ fn items<'a>(projection: &'a [SelectItem], binder: &mut Binder<'_>) -> Result<It
             SelectItem::UnnamedExpr(expr @ ast::Expr::Identifier(name)) => (expr, Some(name)),
             SelectItem::UnnamedExpr(expr @ ast::Expr::CompoundIdentifier(names)) => {
                 (expr, names.last())
+            }
+            SelectItem::UnnamedExpr(expr @ ast::Expr::CompoundFieldAccess { access_chain, .. })
+                if let Some(ast::AccessExpr::Dot(ast::Expr::Identifier(name))) =
+                    access_chain.last() =>
+            {
+                (expr, Some(name))
             }
             SelectItem::UnnamedExpr(expr) => (expr, None),
             _ => {

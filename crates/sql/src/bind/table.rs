@@ -5,6 +5,8 @@ use tagline_batch::KeyFormat;
 use tagline_stream::millis;
 
 use super::expr::Binder;
+use super::from_schema::{self, StreamSchema};
+use super::zone::instant_type;
 use super::{Column, Relation, literal, resolve, time_of};
 use crate::error::{Result, refuse};
 use crate::expr::Expr;
@@ -27,13 +29,43 @@ const IMPLIED_OPTIONS: [(&str, &[&str]); 4] = [
     ("scan.startup.mode", &["earliest-offset"]),
 ];
 
+/// The stream that a table describes, and whether it takes its columns from that stream's schema if there is one.
+pub(crate) fn stream_of<'a>(
+    name: &'a Ident,
+    elements: &[Element],
+    options: &'a [Setting],
+) -> (&'a str, bool) {
+    let topic = options.iter().find(|it| it.name == "topic");
+    let has_fields = elements.iter().any(|it| matches!(it, Element::Field { .. }));
+    (topic.map_or(&name.value, |it| &it.value), !has_fields)
+}
+
 pub(crate) fn table(
     name: &Ident,
     elements: &[Element],
     options: &[Setting],
+    schema: Option<&StreamSchema>,
 ) -> Result<(Relation, Table)> {
     let mut table = Table { stream: name.value.clone(), ..Table::default() };
     let (mut columns, mut keys, mut watermarks) = (Vec::<Column>::new(), Vec::new(), Vec::new());
+    let stream = stream_of(name, elements, options).0;
+    if let Some(schema) = schema {
+        let is_debezium = options
+            .iter()
+            .any(|it| it.name.ends_with("format") && FORMATS[3..].contains(&&*it.value));
+        let fields = from_schema::columns(schema, is_debezium).or_else(|why| {
+            refuse(name.span, format!("the schema of {stream} gives no columns: {why}"))
+        })?;
+        for (name, ty) in fields {
+            columns.push(Column::new(&name, ty));
+            table.columns.push((Field { name, ty, is_required: false }, Origin::Field));
+        }
+    } else if elements.is_empty() {
+        return refuse(
+            name.span,
+            format!("{name} needs columns, since the registry has no subject {stream}-value"),
+        );
+    }
     for element in elements {
         let (name, ty, is_required, origin) = match element {
             Element::Field { name, ty, is_required, is_key } => {
@@ -43,7 +75,7 @@ pub(crate) fn table(
             Element::Computed(name, expr)
                 if expr.to_string().eq_ignore_ascii_case("PROCTIME()") =>
             {
-                (name, Type::Timestamp, false, Origin::Logged)
+                (name, instant_type(), false, Origin::Logged)
             }
             Element::Computed(name, expr) => {
                 let value = Binder::new(&columns).bind(expr)?;
@@ -74,6 +106,9 @@ pub(crate) fn table(
         let (field, Origin::Field) = &mut table.columns[at] else {
             return refuse(name.span, "a computed column cannot be part of a key");
         };
+        if field.ty.nested().is_some() {
+            return refuse(name.span, "a row, an array or a map cannot be part of a key");
+        }
         field.is_required = true;
         table.primary_key.push(at);
     }
@@ -160,7 +195,7 @@ fn key_format(table: &Table, name: &str) -> std::result::Result<Option<KeyFormat
 
 fn watermark(columns: &mut [Column], name: &Ident, expr: &ast::Expr) -> Result<(usize, i64)> {
     let at = resolve(columns, None, name)?;
-    if columns[at].ty != Type::Timestamp {
+    if columns[at].ty.in_utc() != Type::Timestamp {
         return refuse(
             name.span,
             format!(
@@ -227,14 +262,9 @@ pub(crate) fn fit(
     let mut exprs = vec![Expr::NULL; columns.len()];
     for (at, (given, target)) in result.columns.iter().zip(targets).enumerate() {
         let Column { name: column, ty, .. } = &columns[target];
-        let drops_a_fraction =
-            matches!(ty, Type::Integer(_)) && (given.ty == Type::Double || given.ty.scale() > 0);
         if exprs[target] != Expr::NULL {
             return refuse(names[at].span, format!("{column} is named twice"));
-        } else if given.ty.common(*ty).is_none()
-            || drops_a_fraction
-            || (given.ty, *ty) == (Type::Timestamp, Type::Date)
-        {
+        } else if !fits(given.ty, *ty) {
             return refuse(
                 name.span,
                 format!(
@@ -247,4 +277,16 @@ pub(crate) fn fit(
         exprs[target] = given.at(at).cast(*ty).expr;
     }
     Ok((result.node.project(exprs), table))
+}
+
+/// Whether values can be inserted into a column without `CAST`.
+fn fits(given: Type, column: Type) -> bool {
+    match (given, column) {
+        (Type::Nested(given), Type::Nested(column)) => {
+            given.pair_with(&column).is_some_and(|parts| parts.iter().all(|it| fits(it.0, it.1)))
+        }
+        (Type::Double | Type::Decimal(_, 1..), Type::Integer(_)) => false,
+        (Type::Timestamp | Type::Zoned(_), Type::Date) => false,
+        _ => given.common(column).is_some(),
+    }
 }

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::{Comparison, Expr, Function, numbers};
-use crate::value::{Fault, Value, cast, decimal, time};
+use crate::value::{Fault, Value, cast, decimal, time, zone};
 
 impl Expr {
     #[inline]
@@ -88,7 +88,10 @@ impl Function {
 
     pub(super) fn apply(&self, values: &[&Value]) -> Result<Value, Fault> {
         if values.iter().any(|it| it.is_null()) {
-            return Ok(Value::Null);
+            return match *self {
+                Self::Nested((function, ty)) => function.apply(ty, values),
+                _ => Ok(Value::Null),
+            };
         }
         Ok(match (self, values) {
             (&Self::Cast(from, to), [value]) => cast::cast(value, from, to)?,
@@ -122,6 +125,11 @@ impl Function {
             }
             (&Self::EpochTime(places), [count]) => numbers::epoch_time(count, places),
             (Self::Regexp((function, regexp)), _) => regexp.apply(function, values)?,
+            (Self::Hash(hash), [Value::Text(text)]) => hash.apply(text),
+            (Self::ConvertZone(()), [Value::Text(time), Value::Text(from), Value::Text(to)]) => {
+                zone::convert(time, from, to)?.map_or(Value::Null, Value::text)
+            }
+            (&Self::Nested((function, ty)), _) => function.apply(ty, values)?,
             (Self::Former(function), _) => function.apply_as_formerly(values)?,
             (Self::FormerIn21(function), _) => function.apply_as_in_format_21(values)?,
             _ => unreachable!("the planner has checked the arguments of {self:?}"),

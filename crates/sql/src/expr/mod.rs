@@ -4,6 +4,8 @@
 
 mod eval;
 mod former;
+mod hash;
+mod nested;
 mod numbers;
 mod regexp;
 mod text;
@@ -12,12 +14,14 @@ use serde::{Deserialize, Serialize};
 use tagline_log::format::VariantSince;
 
 pub(crate) use former::{binding_as_format_21, binds_as_format_21};
+pub(crate) use hash::Hash;
+pub(crate) use nested::NestedFunction;
 pub(crate) use numbers::{Arithmetic, DecimalSum, Math, Rounding};
 pub(crate) use regexp::{Regexp, RegexpFunction};
 pub(crate) use text::{Pattern, TextFunction};
 
 use crate::value::time::Unit;
-use crate::value::{Type, Value};
+use crate::value::{NestedType, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Expr {
@@ -78,6 +82,13 @@ pub(crate) enum Function {
     EpochTime(i32),
     #[serde(with = "VariantSince::<22>")]
     Regexp((RegexpFunction, Box<Regexp>)),
+    #[serde(with = "VariantSince::<22>")]
+    Hash(Hash),
+    #[serde(with = "VariantSince::<22>")]
+    ConvertZone(()),
+    /// It decides for itself what a null gives.
+    #[serde(with = "VariantSince::<22>")]
+    Nested((NestedFunction, NestedType)),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Node, Operator, Plan, Windows};
+use super::{Calendar, Frame, Node, Operator, OverFunction, Plan, Windows};
 
 impl Plan {
     /// A line for each operator, after those that feed it.
@@ -40,6 +40,17 @@ impl Plan {
             Operator::TopN(top) if top.closes.is_none() && node.keys > 0 => {
                 Some("ROW_NUMBER without a window keeps rows for every key")
             }
+            Operator::Over(over) => match over.frame {
+                Frame::Range(Some(_)) => None,
+                Frame::Rows(None) | Frame::Range(None)
+                    if over.functions.iter().any(
+                        |it| matches!(it.1, OverFunction::Aggregate(it) if it.is_distinct),
+                    ) =>
+                {
+                    Some("DISTINCT in an aggregate without a window keeps every value")
+                }
+                _ => (node.keys > 0).then_some("OVER without a bounded RANGE keeps every key"),
+            },
             _ => None,
         };
         let mut all = Vec::from_iter(self.root.all().into_iter().filter_map(kept));
@@ -63,6 +74,15 @@ impl Node {
         let windows = |size_ms, slide_ms| {
             format!("windows of {}, one every {}", time(size_ms), time(slide_ms))
         };
+        let calendar = |Calendar { size_ms, slide_ms, step_ms, offset_ms, zone }| {
+            let parts = [
+                Some(windows(size_ms, slide_ms)),
+                (step_ms < size_ms).then(|| format!("growing by {}", time(step_ms))),
+                (offset_ms > 0).then(|| format!("offset by {}", time(offset_ms))),
+                zone.map(|it| format!("in {it:?}")),
+            ];
+            Vec::from_iter(parts.into_iter().flatten()).join(", ")
+        };
         let (shuffles, text) = match &self.operator {
             Operator::Scan(table) if table.primary_key.is_empty() => {
                 (false, format!("read {}", table.stream))
@@ -81,6 +101,15 @@ impl Node {
             }
             &Operator::WindowAggregate(Windows::Sessions { gap_ms }, _) => {
                 (true, format!("aggregate in sessions with a gap of {}", time(gap_ms)))
+            }
+            &Operator::AssignCalendar(it) => (false, format!("assign {}", calendar(it))),
+            &Operator::WindowAggregate(Windows::Calendar(it), _) => {
+                (true, format!("aggregate in {}", calendar(it)))
+            }
+            Operator::Unnest(_) => (false, "repeat for each item".into()),
+            Operator::Over(over) => {
+                let order = if over.is_by_arrival { "arrival" } else { "time" };
+                (true, format!("compute over each key's earlier rows, by {order}"))
             }
             Operator::Aggregate(_) => (true, "aggregate".into()),
             Operator::IntervalJoin(least, most) => (

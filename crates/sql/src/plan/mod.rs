@@ -3,6 +3,7 @@
 //! Everything in a plan is therefore a stored format: variants may be added at the end of an enum with their format, and
 //! any other change needs a new version of [`StoredPlan`].
 
+mod calendar;
 mod explain;
 mod first_rows;
 mod former;
@@ -13,9 +14,12 @@ mod table;
 mod ties;
 mod upsert;
 
-use serde::{Deserialize, Serialize};
-use tagline_log::format::FieldSince;
+use std::cmp::Ordering;
 
+use serde::{Deserialize, Serialize};
+use tagline_log::format::{FieldSince, VariantSince};
+
+pub(crate) use calendar::Calendar;
 pub(crate) use former::Correction;
 pub use stored::{CONVERT_PARAM, FormerResults};
 pub(crate) use stored::{FormerPlans, StoredPlan, Version};
@@ -23,6 +27,7 @@ pub(crate) use table::{Origin, Table};
 pub(crate) use upsert::UpsertKey;
 
 use crate::expr::{Expr, Function};
+use crate::value::{NestedType, Value};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Plan {
@@ -73,6 +78,49 @@ pub(crate) enum Operator {
     Lookup(Lookup),
     /// A table with a primary key, for a lookup.
     Versions(Table),
+    /// As `AssignWindows`.
+    #[serde(with = "VariantSince::<22>")]
+    AssignCalendar(Calendar),
+    /// Its input's last column counts as a key, and is the array or the map.
+    #[serde(with = "VariantSince::<22>")]
+    Unnest(Unnest),
+    #[serde(with = "VariantSince::<22>")]
+    Over(Over),
+}
+
+/// Repeats a row with each item of an array, or with the fields of that, or with each key and value of a map.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Unnest {
+    pub of: NestedType,
+    /// Whether a row appears even without an item.
+    pub is_outer: bool,
+    /// Whether a last column numbers the items.
+    pub has_numbers: bool,
+}
+
+/// Takes each key's rows in the order of their times.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Over {
+    pub frame: Frame,
+    /// Whether those are the times at which they were logged.
+    pub is_by_arrival: bool,
+    /// Each with the column that has its argument, and gets its result instead.
+    pub functions: Vec<(usize, OverFunction)>,
+}
+
+/// Which earlier rows count for a row. Without a length, all do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Frame {
+    Rows(Option<u64>),
+    /// In milliseconds. All rows of the same time count too.
+    Range(Option<i64>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum OverFunction {
+    Aggregate(Aggregate),
+    /// The value so many rows earlier.
+    Lag(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,8 +135,15 @@ pub(crate) struct Lookup {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Windows {
-    Fixed { size_ms: i64, slide_ms: i64 },
-    Sessions { gap_ms: i64 },
+    Fixed {
+        size_ms: i64,
+        slide_ms: i64,
+    },
+    Sessions {
+        gap_ms: i64,
+    },
+    #[serde(with = "VariantSince::<22>")]
+    Calendar(Calendar),
 }
 
 /// Aggregates the input's column of its own number, without the nulls.
@@ -146,6 +201,37 @@ pub(crate) struct SortKey {
     pub column: usize,
     pub is_descending: bool,
     pub are_nulls_first: bool,
+}
+
+impl SortKey {
+    pub fn compare(self, one: &Value, other: &Value) -> Ordering {
+        let has_null = one.is_null() || other.is_null();
+        let is_reversed = if has_null { !self.are_nulls_first } else { self.is_descending };
+        if is_reversed { other.cmp(one) } else { one.cmp(other) }
+    }
+}
+
+impl Operator {
+    pub fn assigns_windows(&self) -> bool {
+        matches!(self, Self::AssignWindows { .. } | Self::AssignCalendar(_))
+    }
+
+    pub fn has_windows(&self) -> bool {
+        self.assigns_windows() || matches!(self, Self::WindowAggregate(..))
+    }
+
+    /// Whether its rows may have a sum that does not fit its type.
+    pub fn has_sums(&self) -> bool {
+        let is_sum = |it: &Aggregate| it.function == AggregateFunction::Sum;
+        match self {
+            Self::Aggregate(all) | Self::WindowAggregate(_, all) => all.iter().any(is_sum),
+            Self::Over(over) => over
+                .functions
+                .iter()
+                .any(|it| matches!(&it.1, OverFunction::Aggregate(it) if is_sum(it))),
+            _ => false,
+        }
+    }
 }
 
 impl Node {

@@ -60,7 +60,12 @@ impl Node {
             Operator::Join(_) | Operator::IntervalJoin(..) => {
                 Some(column.checked_sub(split).map_or((0, column), |at| (1, at)))
             }
-            Operator::Lookup(_) | Operator::AssignWindows { .. } if column < split => {
+            Operator::Lookup(_)
+            | Operator::AssignWindows { .. }
+            | Operator::AssignCalendar(_)
+            | Operator::Unnest(_)
+                if column < split =>
+            {
                 Some((0, column))
             }
             _ => None,

@@ -51,7 +51,12 @@ impl Node {
                 top.has_numbers = used.contains(&(self.width - 1));
                 used.extend(top.order.iter().map(|it| it.column));
             }
-            Operator::Union | Operator::AssignWindows { .. } | Operator::IntervalJoin(..) => {}
+            Operator::Union
+            | Operator::AssignWindows { .. }
+            | Operator::AssignCalendar(_)
+            | Operator::IntervalJoin(..)
+            | Operator::Unnest(_)
+            | Operator::Over(_) => {}
         }
         let mut start = 0;
         for input in &mut self.inputs {

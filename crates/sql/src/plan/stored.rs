@@ -100,6 +100,11 @@ impl Plan {
         }
     }
 
+    /// Whether this version has all that it uses.
+    pub fn fits(&self, version: Version) -> bool {
+        in_format(version.format(), || postcard::to_stdvec(self)).is_ok()
+    }
+
     /// The streams whose records it reads as change events.
     pub fn debezium_streams(&self) -> BTreeSet<&str> {
         let tables = self.root.tables().chain(self.root.versioned_tables());

@@ -1,12 +1,14 @@
 //! Reading and writing a table's Avro and Protobuf records.
 
-use tagline_stream::schema::{Column, OutputFormat, Reading, Scalar, SchemaTexts};
+use tagline_stream::schema::{
+    Column, OutputFormat, Reading, Scalar, SchemaTexts, Shape, ShapeField,
+};
 use tagline_stream::{Job, Sink};
 
 use super::debezium::{READ_FIELDS, TELLING_FIELDS};
 use crate::plan::{Origin, Table, Version};
 use crate::value::json::Field;
-use crate::value::{Fault, Type, Value};
+use crate::value::{Fault, Nested, Type, Value};
 
 /// The parameter that says how the result is written, unless that is as JSON.
 pub(crate) const FORMAT_PARAM: &str = "output-format";
@@ -34,10 +36,16 @@ pub(super) fn columns(table: &Table) -> Vec<Column> {
     }
     let telling = TELLING_FIELDS.into_iter().filter(|_| !table.describes_change_events());
     let fields = table.columns.iter().filter(|it| it.1 == Origin::Field).map(|(field, _)| {
-        let reading = if field.ty.is_number() { Reading::Number } else { Reading::Plain };
+        let reading = if is_numeric(field.ty) { Reading::Number } else { Reading::Plain };
         Column::named(&field.name).in_any_case().read_as(reading)
     });
     fields.chain(telling.map(Column::named)).collect()
+}
+
+/// Whether it is a number, or an array of those.
+fn is_numeric(ty: Type) -> bool {
+    ty.is_number()
+        || matches!(ty.nested().as_deref(), Some(&Nested::Array(item)) if is_numeric(item))
 }
 
 /// How a result's values and keys are written.
@@ -60,14 +68,19 @@ impl Formats {
         [schema(TYPE_NAME, values, self.values), schema(KEY_TYPE_NAME, keys, self.keys)]
     }
 
-    /// The columns that need [`check_times`], for values and for keys.
-    pub fn time_columns(self, table: &Table) -> Vec<(usize, Field)> {
-        let is_binary = |at: &usize| {
-            self.values != OutputFormat::Json
-                || self.keys != OutputFormat::Json && table.primary_key.contains(at)
-        };
-        let fields = table.columns.iter().map(|it| it.0.clone()).enumerate();
-        fields.filter(|it| is_binary(&it.0) && it.1.ty.is_instant()).collect()
+    /// The columns that need [`check_fit`], each with its format.
+    pub fn checked_columns(self, table: &Table) -> Vec<(usize, Field, OutputFormat)> {
+        let keys = table.primary_key.iter().map(|&at| (at, self.keys));
+        let all = (0..table.columns.len()).map(|at| (at, self.values)).chain(keys);
+        let binary = all
+            .filter(|it| it.1 != OutputFormat::Json)
+            .map(|(at, it)| (at, table.columns[at].0.clone(), it));
+        binary
+            .filter(|it| {
+                it.1.ty.has(Type::is_instant)
+                    || it.2 == OutputFormat::Protobuf && it.1.ty.nested().is_some()
+            })
+            .collect()
     }
 
     /// Has a sink of JSON write them.
@@ -86,6 +99,17 @@ impl Formats {
 /// Gives the format in which the table cannot be written, and why.
 pub(crate) fn check_schemas(table: &Table) -> Result<(), String> {
     let (values, keys) = (table.format, table.key_encoding);
+    let is_collection =
+        |ty: Type| matches!(ty.nested().as_deref(), Some(Nested::Array(_) | Nested::Map(..)));
+    let parts = table.columns.iter().filter(|it| it.1 == Origin::Field).map(|it| it.0.ty);
+    let mut parts = Vec::from_iter(parts.filter(|_| values == OutputFormat::Protobuf));
+    while let Some(ty) = parts.pop() {
+        let inner = ty.nested().map_or(Vec::new(), |it| it.part_types());
+        if is_collection(ty) && inner.iter().copied().any(is_collection) {
+            return Err(format!("{values}: it has no {ty}; put the inner one into a ROW"));
+        }
+        parts.extend(inner);
+    }
     let schemas = Formats { values, keys }.schemas(table).into_iter().zip([values, keys]);
     schemas.filter_map(|(schema, format)| Some((schema?, format))).try_for_each(
         |(schema, format)| schema.compile().map(drop).map_err(|error| format!("{format}: {error}")),
@@ -97,26 +121,54 @@ fn schema<'a>(
     fields: impl Iterator<Item = &'a Field>,
     format: OutputFormat,
 ) -> Option<SchemaTexts> {
-    let fields = fields.map(|field| {
-        let ty = match field.ty {
-            Type::Boolean => Scalar::Boolean,
-            Type::Integer(..=32) => Scalar::Int,
-            Type::Integer(_) => Scalar::Long,
-            Type::Decimal(precision, scale) => Scalar::Decimal(precision, scale),
-            Type::Double => Scalar::Double,
-            Type::Date => Scalar::Date,
-            Type::Timestamp => Scalar::TimestampMillis,
-            Type::Null | Type::Text | Type::Interval => Scalar::String,
-        };
-        (field.name.as_str(), ty, !field.is_required)
-    });
-    format.schema(name, &Vec::from_iter(fields))
+    let fields = fields.map(|it| shape_field(&it.name, it.ty, !it.is_required));
+    format.nested_schema(name, &Vec::from_iter(fields))
 }
 
-pub(super) fn check_times(value: &Value, field: &Field) -> Result<(), Fault> {
-    match value {
-        Value::Integer(..FIRST_TIME_MS) => {
-            Err(format!("{} is before the year 1, which only JSON can hold", field.name))
+fn shape_field(name: &str, ty: Type, is_optional: bool) -> ShapeField {
+    ShapeField { name: name.into(), shape: shape(ty), is_optional }
+}
+
+fn shape(ty: Type) -> Shape {
+    Shape::Scalar(match ty {
+        Type::Boolean => Scalar::Boolean,
+        Type::Integer(..=32) => Scalar::Int,
+        Type::Integer(_) => Scalar::Long,
+        Type::Decimal(precision, scale) => Scalar::Decimal(precision, scale),
+        Type::Double => Scalar::Double,
+        Type::Date => Scalar::Date,
+        Type::Timestamp | Type::Zoned(_) => Scalar::TimestampMillis,
+        Type::Null | Type::Text | Type::Interval => Scalar::String,
+        Type::Nested(nested) => {
+            return match &*nested {
+                &Nested::Array(item) => Shape::Array(shape(item).into()),
+                &Nested::Map(_, value) => Shape::Map(shape(value).into()),
+                Nested::Row(fields) => Shape::Record(
+                    fields.iter().map(|(name, ty)| shape_field(name, *ty, true)).collect(),
+                ),
+            };
+        }
+    })
+}
+
+/// Says why a value cannot be written in this format, which is not JSON.
+pub(super) fn check_fit(value: &Value, ty: Type, format: OutputFormat) -> Result<(), Fault> {
+    match (value, ty) {
+        (Value::Integer(..FIRST_TIME_MS), _) if ty.is_instant() => {
+            Err("has a time before the year 1, which only JSON can hold".into())
+        }
+        (Value::Text(text), Type::Nested(nested)) => {
+            nested.check_parts(text, |part, ty| {
+                match part.is_null()
+                    && format == OutputFormat::Protobuf
+                    && !matches!(*nested, Nested::Row(_))
+                {
+                    true => {
+                        Err("has a null in an array or a map, which Protobuf cannot hold".into())
+                    }
+                    false => check_fit(part, ty, format),
+                }
+            })
         }
         _ => Ok(()),
     }

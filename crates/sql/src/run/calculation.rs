@@ -3,7 +3,7 @@
 use super::conversion::{ByEra, Era, Switch};
 use super::rejects::Rejected;
 use crate::expr::Expr;
-use crate::plan::{AggregateFunction, Node, Operator};
+use crate::plan::{Node, Operator};
 use crate::value::decimal::{self, MAX_PRECISION};
 use crate::value::{Fault, Row, Value, text_bytes};
 
@@ -70,9 +70,7 @@ impl Calculation {
             match &node.operator {
                 Operator::Filter(condition) => steps.insert(0, Step::Filter(condition.clone())),
                 Operator::Project(exprs) => steps.insert(0, Step::Project(Projection::new(exprs))),
-                Operator::Aggregate(all) | Operator::WindowAggregate(_, all)
-                    if all.iter().any(|it| it.function == AggregateFunction::Sum) =>
-                {
+                operator if operator.has_sums() => {
                     steps.insert(0, Step::CheckSums);
                     return (steps, node);
                 }

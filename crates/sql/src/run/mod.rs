@@ -8,11 +8,13 @@ mod aggregate;
 mod arrival;
 pub(crate) mod binary;
 mod calculation;
+mod calendar;
 mod conversion;
 mod debezium;
 mod deduplication;
 mod first_logged;
 mod flow;
+mod groups;
 mod hidden_rows;
 mod identity;
 mod input;
@@ -21,6 +23,7 @@ mod join_conversion;
 mod kept_rows;
 mod large_sum;
 mod lookup_key;
+mod over;
 mod pending;
 mod places;
 mod reader;
@@ -30,6 +33,7 @@ mod row_index;
 mod scan;
 mod sink;
 mod top_n;
+mod unnest;
 mod window;
 
 use std::rc::Rc;
@@ -184,6 +188,7 @@ impl Builder {
         };
         let closes = match &node.operator {
             Operator::TopN(top) => top.closes.is_some(),
+            Operator::Over(over) => !over.is_by_arrival,
             operator => matches!(operator, Operator::WindowAggregate(..)),
         };
         let parts = upsert.as_ref().and_then(|it| it.parts.as_ref());
@@ -210,6 +215,12 @@ impl Builder {
             Operator::Union => return input(0).into_flow().merge(input(1).into_flow()),
             Operator::AssignWindows { size_ms, slide_ms } => {
                 return window::assign(input(0).into_flow(), size_ms, slide_ms);
+            }
+            Operator::AssignCalendar(it) => return calendar::assign(input(0).into_flow(), it),
+            Operator::Unnest(it) => return unnest::run(input(0), it, width),
+            Operator::Over(it) => {
+                let rows = input(0).keyed_rows(keys);
+                return over::run(rows, it, width, &self.scans.next_name());
             }
             Operator::WindowAggregate(windows, aggregates) => {
                 let rows = input(0).keyed_rows(keys);

@@ -13,7 +13,7 @@ use super::conversion::{Conversion, Era, Switch, convert_row};
 use super::flow::{Changes, Flow, replacement};
 use super::reader::RowReader;
 use super::rejects::{Rejected, Rejects};
-use crate::plan::{Node, Operator, Table};
+use crate::plan::{Node, Table};
 use crate::value::{Fault, GroupKey, PackedRow, Row};
 
 /// In a query that runs in the client, a record with this header and no value ends its partition.
@@ -50,9 +50,7 @@ impl Scans {
     ) -> Self {
         let converts = (root != corrected).then_some(switch);
         let (mut copies, mut widths) = (BTreeMap::<_, Vec<Flow>>::new(), BTreeMap::new());
-        let has_windows = root.all().iter().any(|it| {
-            matches!(it.operator, Operator::WindowAggregate(..) | Operator::AssignWindows { .. })
-        });
+        let has_windows = root.all().iter().any(|it| it.operator.has_windows());
         let is_batch = can_end && job.param(BATCH_PARAM, false);
         let timed_by_log = root.streams_timed_by_log();
         let tables = Vec::from_iter(root.tables().zip(corrected.tables()));

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use smol_str::SmolStr;
 use tagline_batch::{RAW_KEY_HEADER, needs_raw_key_header};
+use tagline_stream::schema::OutputFormat;
 use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
 
 use super::arrival::Arrival;
@@ -36,7 +37,7 @@ pub(super) fn write(result: Input, plan: &Plan, formats: Formats) {
         keys: RowWriter::new(table.primary_key.iter().copied().map(field))
             .with_key_format(table.key_format),
         values: RowWriter::new((0..table.columns.len()).map(field)),
-        times: formats.time_columns(table),
+        checked: formats.checked_columns(table),
         text: String::new(),
     };
     if table.primary_key.is_empty() {
@@ -96,8 +97,8 @@ pub(super) fn write(result: Input, plan: &Plan, formats: Formats) {
 pub(super) struct Encoder {
     keys: RowWriter,
     values: RowWriter,
-    /// The columns whose times must be checked, since the format has no place for some.
-    times: Vec<(usize, Field)>,
+    /// The columns whose formats have no place for some values.
+    checked: Vec<(usize, Field, OutputFormat)>,
     text: String,
 }
 
@@ -108,7 +109,10 @@ impl Encoder {
 
     #[inline]
     pub(super) fn value(&mut self, row: &[Value]) -> Result<String, Fault> {
-        self.times.iter().try_for_each(|(at, field)| binary::check_times(&row[*at], field))?;
+        for (at, field, format) in &self.checked {
+            binary::check_fit(&row[*at], field.ty, *format)
+                .map_err(|why| format!("{} {why}", field.name))?;
+        }
         self.values.write(row, &mut self.text)?;
         match self.text.len() <= MAX_JSON_BYTES {
             true => Ok(self.text.clone()),

@@ -63,15 +63,7 @@ struct Rules {
 
 impl Rules {
     fn compare(&self, one: &PackedRow, other: &PackedRow) -> Ordering {
-        let by = |key: &SortKey| {
-            let (one, other) = (one.get(key.column), other.get(key.column));
-            let is_reversed = if one.is_null() || other.is_null() {
-                !key.are_nulls_first
-            } else {
-                key.is_descending
-            };
-            if is_reversed { other.cmp(&one) } else { one.cmp(&other) }
-        };
+        let by = |key: &SortKey| key.compare(&one.get(key.column), &other.get(key.column));
         self.top.order.iter().map(by).find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
     }
 

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use tagline_stream::{DistinctSets, Time, Window};
 
 use super::accumulator::Accumulator;
+use super::calendar;
 use super::flow::Flow;
 use super::input::KeyedRows;
 use crate::plan::{Aggregate, Windows};
@@ -108,6 +109,9 @@ pub(super) fn aggregate(
                 .sessions(time(gap_ms.saturating_add(1)))
                 .aggregate_with_sets(name, add, merge, sets);
             sessions.map(|it| Window { end: it.end - 1, ..it })
+        }
+        Windows::Calendar(it) => {
+            return calendar::aggregate(keyed, width, it, aggregates.to_vec(), name);
         }
     };
     Flow::Rows(rows.unordered().map(move |Window { key, start, end, value }| {

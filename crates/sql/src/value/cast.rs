@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 
 use super::time::{self, DAY_MS};
+use super::zone::Repeated;
 use super::{Double, Fault, Type, Value, decimal};
 
 /// An error quotes at most so many characters of a value.
@@ -11,6 +12,13 @@ const QUOTED_CHARS: usize = 60;
 /// `CAST`. As in Flink, it reads more texts than a field may have, and writes a double as Java does.
 pub(crate) fn cast(value: &Value, from: Type, to: Type) -> Result<Value, Fault> {
     match (value, to) {
+        (Value::Text(text), _) if let Type::Nested(from) = from => match to {
+            Type::Nested(to) => from.cast(text, &to),
+            _ => from.show(text).map(Value::text),
+        },
+        (Value::Text(text), Type::Zoned(_)) if !time::has_offset(text) => {
+            convert(&cast(value, from, Type::Timestamp)?, Type::Timestamp, to)
+        }
         (Value::Text(text), Type::Boolean) => match &*text.trim_ascii().to_ascii_lowercase() {
             "t" | "y" | "yes" | "1" => Ok(Value::Boolean(true)),
             "f" | "n" | "no" | "0" => Ok(Value::Boolean(false)),
@@ -44,6 +52,12 @@ pub(crate) fn convert(value: &Value, from: Type, to: Type) -> Result<Value, Faul
         (Value::Null, _) => Some(Value::Null),
         (Value::Text(text), _) => return parse(text, to),
         (_, Type::Text) => Some(Value::text(format(value, from)?)),
+        (&Value::Integer(ms), Type::Date | Type::Timestamp) if let Type::Zoned(zone) = from => {
+            return convert(&Value::Integer(zone.local_time(ms)), Type::Timestamp, to);
+        }
+        (&Value::Integer(ms), Type::Zoned(zone)) if from != to => {
+            Some(Value::Integer(zone.instant(ms, Repeated::Earlier)))
+        }
         (&Value::Boolean(value), Type::Integer(_)) => Some(Value::Integer(value.into())),
         (&Value::Integer(value), Type::Boolean) => Some(Value::Boolean(value != 0)),
         (&Value::Integer(ms), Type::Date) => {
@@ -91,7 +105,8 @@ pub(crate) fn parse(text: &str, to: Type) -> Result<Value, Fault> {
         }
         Type::Double => trimmed.parse().ok().and_then(|it| Value::double(it).ok()),
         Type::Date => time::parse(trimmed).map(|ms| Value::Integer(ms - ms.rem_euclid(DAY_MS))),
-        Type::Timestamp => time::parse(trimmed).map(Value::Integer),
+        Type::Timestamp | Type::Zoned(_) => time::parse(trimmed).map(Value::Integer),
+        Type::Nested(nested) => return nested.read(text),
         Type::Null | Type::Interval => None,
     };
     value.ok_or_else(|| format!("'{text:.QUOTED_CHARS$}' is not a value of {to}"))
@@ -101,7 +116,11 @@ pub(crate) fn format(value: &Value, of: Type) -> Result<Cow<'_, str>, Fault> {
     Ok(Cow::Owned(match (value, of) {
         (Value::Null, _) => return Ok("NULL".into()),
         (Value::Boolean(value), _) => return Ok(if *value { "TRUE" } else { "FALSE" }.into()),
+        (Value::Text(text), Type::Nested(nested)) => nested.show(text)?,
         (Value::Text(text), _) => return Ok(text.as_str().into()),
+        (&Value::Integer(ms), Type::Zoned(zone)) => {
+            format(&Value::Integer(zone.local_time(ms)), Type::Timestamp)?.into_owned()
+        }
         (&Value::Integer(ms), Type::Date) => time::civil(ms)?.date().to_string(),
         (&Value::Integer(ms), Type::Timestamp) => {
             let mut text = String::new();

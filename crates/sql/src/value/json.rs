@@ -25,17 +25,7 @@ pub(crate) struct Field {
 impl Field {
     /// The value of this field's JSON text.
     pub fn read(&self, json: &str) -> Result<Value, Fault> {
-        let value = match (json.as_bytes()[0], self.ty) {
-            (b'n', _) => Ok(Value::Null),
-            (b'"', _) => unquote(json).and_then(|text| cast::parse(&text, self.ty)),
-            (b'-' | b'0'..=b'9', Type::Date | Type::Timestamp) => Err(
-                "a number does not say whether it is seconds or milliseconds. Declare the field \
-                 BIGINT, and add a column `AS TO_TIMESTAMP_LTZ(field, 3)`, or 0 for seconds"
-                    .into(),
-            ),
-            _ => cast::parse(json, self.ty),
-        };
-        value.map_err(|fault| format!("field {}: {fault}", self.name))
+        read(json, self.ty).map_err(|fault| format!("field {}: {fault}", self.name))
     }
 
     /// The same for a value that has been taken out of its text, if it fits.
@@ -46,7 +36,9 @@ impl Field {
                 *value = Value::Integer(number as i64);
             }
             (JsonField::Text(text), Type::Text) => *value = Value::text(text),
-            (JsonField::Text(text), Type::Timestamp) => *value = Value::Integer(time::parse(text)?),
+            (JsonField::Text(text), Type::Timestamp | Type::Zoned(_)) => {
+                *value = Value::Integer(time::parse(text)?)
+            }
             (JsonField::Text(text), ty) => *value = cast::parse(text, ty).ok()?,
             (JsonField::Whole(number), _) => {
                 *value = self.read(itoa::Buffer::new().format(number)).ok()?
@@ -57,12 +49,51 @@ impl Field {
         Some(())
     }
 
+    #[inline]
     pub fn check(&self, value: &Value) -> Result<(), Fault> {
         match self.is_required && value.is_null() {
             true => Err(format!("{} must not be null", self.name)),
             false => Ok(()),
         }
     }
+}
+
+/// The value of a JSON text.
+#[inline]
+pub(super) fn read(json: &str, ty: Type) -> Result<Value, Fault> {
+    match (json.as_bytes()[0], ty) {
+        (b'n', _) => Ok(Value::Null),
+        (b'"', _) => unquote(json).and_then(|text| cast::parse(&text, ty)),
+        (b'-' | b'0'..=b'9', _) if ty.is_instant() => {
+            Err("a number does not say whether it is seconds or milliseconds. Declare the field \
+                 BIGINT, and add a column `AS TO_TIMESTAMP_LTZ(field, 3)`, or 0 for seconds"
+                .into())
+        }
+        _ => cast::parse(json, ty),
+    }
+}
+
+/// Adds a value as JSON.
+#[inline(always)]
+pub(super) fn write(value: &Value, ty: Type, out: &mut String) -> Result<(), Fault> {
+    match (value, ty) {
+        (Value::Integer(value), Type::Integer(_)) => {
+            out.push_str(itoa::Buffer::new().format(*value))
+        }
+        (Value::Text(json), Type::Nested(_)) => out.push_str(json),
+        (Value::Text(text), _) => write_string(text, out),
+        (&Value::Integer(ms), Type::Timestamp | Type::Zoned(_)) => {
+            out.push('"');
+            time::write(ms, out)?;
+            out.push('"');
+        }
+        (&Value::Decimal(digits), ty) => decimal::write(digits, ty.scale(), out),
+        (Value::Null, _) => out.push_str("null"),
+        (Value::Boolean(value), _) => out.push_str(if *value { "true" } else { "false" }),
+        (value, ty) if ty.is_number() => out.push_str(&cast::format(value, ty)?),
+        (value, ty) => write_string(&cast::format(value, ty)?, out),
+    }
+    Ok(())
 }
 
 fn unquote(json: &str) -> Result<Cow<'_, str>, Fault> {
@@ -153,22 +184,8 @@ impl RowWriter {
         out.clear();
         for (at, field, before) in &self.columns {
             out.push_str(before);
-            match (&row[*at], field.ty) {
-                (Value::Integer(value), Type::Integer(_)) => {
-                    out.push_str(itoa::Buffer::new().format(*value))
-                }
-                (Value::Text(text), _) => write_string(text, out),
-                (&Value::Integer(ms), Type::Timestamp) => {
-                    out.push('"');
-                    time::write(ms, out)?;
-                    out.push('"');
-                }
-                (&Value::Decimal(digits), ty) => decimal::write(digits, ty.scale(), out),
-                (Value::Null, _) => field.check(&Value::Null).map(|()| out.push_str("null"))?,
-                (Value::Boolean(value), _) => out.push_str(if *value { "true" } else { "false" }),
-                (value, ty) if ty.is_number() => out.push_str(&cast::format(value, ty)?),
-                (value, ty) => write_string(&cast::format(value, ty)?, out),
-            }
+            field.check(&row[*at])?;
+            write(&row[*at], field.ty, out)?;
         }
         out.push('}');
         Ok(())
@@ -210,7 +227,7 @@ fn write_bare(value: &Value, field: &Field, out: &mut String) -> Result<(), Faul
         (Value::Integer(value), Type::Integer(_)) => {
             out.push_str(itoa::Buffer::new().format(*value))
         }
-        (value, ty) => out.push_str(&cast::format(value, ty)?),
+        (value, ty) => out.push_str(&cast::format(value, ty.in_utc())?),
     }
     Ok(())
 }
@@ -221,7 +238,7 @@ pub(crate) fn needs_escapes(text: &str) -> bool {
 }
 
 #[inline]
-fn write_string(text: &str, out: &mut String) {
+pub(super) fn write_string(text: &str, out: &mut String) {
     if needs_escapes(text) {
         return out.push_str(&serde_json::Value::from(text).to_string());
     }

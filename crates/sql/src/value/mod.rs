@@ -3,17 +3,21 @@
 pub(crate) mod cast;
 pub(crate) mod decimal;
 pub(crate) mod json;
+mod nested;
 mod packed;
 pub(crate) mod time;
 mod types;
+pub(crate) mod zone;
 
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+pub(crate) use nested::{Nested, NestedType};
 pub(crate) use packed::{GroupKey, PackedRow};
 pub(crate) use types::Type;
+pub(crate) use zone::Zone;
 
 /// Why a row is rejected.
 pub(crate) type Fault = String;
@@ -31,6 +35,7 @@ pub(crate) enum Value {
     /// The digits of a decimal, without its point.
     Decimal(i128),
     Double(Double),
+    /// A string, or the JSON of a [nested] value.
     Text(SmolStr),
 }
 

@@ -100,6 +100,11 @@ pub(crate) fn parse_loosely(text: &str) -> Option<i64> {
     })
 }
 
+/// Whether the text of a time says in which zone it is.
+pub(crate) fn has_offset(text: &str) -> bool {
+    Pieces::parse(text.trim_ascii()).is_ok_and(|it| it.offset().is_some())
+}
+
 /// Reads `2027-01-04 10:00:00.000`, also with a `T`, with a `Z` or without the fraction.
 #[inline]
 fn parse_usual(text: &[u8]) -> Option<i64> {

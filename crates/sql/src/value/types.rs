@@ -3,8 +3,10 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tagline_log::format::VariantSince;
 
 use super::decimal::MAX_PRECISION;
+use super::{NestedType, Zone};
 use crate::expr::binds_as_format_21;
 
 /// A decimal that has too many digits keeps at least so many after its point.
@@ -24,6 +26,11 @@ pub(crate) enum Type {
     Date,
     Timestamp,
     Interval,
+    /// An instant, which is shown in this zone: `TIMESTAMP_LTZ` in a session that is not in UTC.
+    #[serde(with = "VariantSince::<22>")]
+    Zoned(Zone),
+    #[serde(with = "VariantSince::<22>")]
+    Nested(NestedType),
 }
 
 impl Type {
@@ -53,7 +60,22 @@ impl Type {
     }
 
     pub fn is_instant(self) -> bool {
-        matches!(self, Self::Date | Self::Timestamp)
+        matches!(self, Self::Date | Self::Timestamp | Self::Zoned(_))
+    }
+
+    /// The type as which its values are written in records.
+    pub fn in_utc(self) -> Self {
+        if let Self::Zoned(_) = self { Self::Timestamp } else { self }
+    }
+
+    pub fn nested(self) -> Option<NestedType> {
+        if let Self::Nested(it) = self { Some(it) } else { None }
+    }
+
+    /// Whether it, or any type within it, passes the test.
+    pub fn has(self, test: fn(Self) -> bool) -> bool {
+        test(self)
+            || self.nested().is_some_and(|it| it.part_types().into_iter().any(|it| it.has(test)))
     }
 
     /// The type of a result that may be either. A wide decimal may lose places in it.
@@ -63,6 +85,12 @@ impl Type {
             (Self::Null, it) | (it, Self::Null) => it,
             (Self::Integer(one), Self::Integer(other)) => Self::Integer(one.max(other)),
             (Self::Double, it) | (it, Self::Double) if it.is_number() => Self::Double,
+            (zoned @ Self::Zoned(_), it) | (it, zoned @ Self::Zoned(_)) if it.is_instant() => zoned,
+            (Self::Nested(one), Self::Nested(other)) => {
+                let parts =
+                    one.pair_with(&other)?.into_iter().map(|(one, other)| one.common(other));
+                one.with_part_types(&parts.collect::<Option<Vec<_>>>()?).into()
+            }
             _ if self.is_instant() && other.is_instant() => Self::Timestamp,
             _ => {
                 let (one, other) = self.digits().zip(other.digits())?;
@@ -78,6 +106,10 @@ impl Type {
     /// Whether `CAST` converts it to `to`.
     pub fn can_cast_to(self, to: Self) -> bool {
         match (self, to) {
+            (Self::Text, Self::Nested(_)) => false,
+            (Self::Nested(from), Self::Nested(to)) => {
+                from.pair_with(&to).is_some_and(|all| all.iter().all(|it| it.0.can_cast_to(it.1)))
+            }
             (Self::Text, it) | (it, Self::Text) => it != Self::Interval,
             (Self::Boolean, Self::Integer(_)) | (Self::Integer(_), Self::Boolean) => true,
             _ => self.common(to).is_some(),
@@ -100,6 +132,8 @@ impl fmt::Display for Type {
             Self::Date => "DATE",
             Self::Timestamp => "TIMESTAMP(3)",
             Self::Interval => "INTERVAL",
+            Self::Zoned(_) => "TIMESTAMP_LTZ(3)",
+            Self::Nested(it) => return it.fmt(f),
         })
     }
 }

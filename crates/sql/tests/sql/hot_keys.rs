@@ -330,3 +330,72 @@ fn the_first_rows_by_proctime() {
     (1..4).for_each(|time| pass_log_time(&mut job, time));
     assert_eq!(job.take_records("result").len(), 9_000);
 }
+
+const VIEWS: &str = "CREATE TABLE views (id INT, who STRING, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts - INTERVAL '1' SECOND);";
+
+/// Views by different visitors that are so far apart, and then one that is days later.
+fn views(count: usize, gap_ms: usize) -> Vec<Record> {
+    let view = |id: usize, ms| ("views", json!({"id": id, "who": format!("{id:0100}"), "ms": ms}));
+    let all = (0..count).map(|id| view(id, (id ^ 5) * gap_ms));
+    all.chain([view(count, 200_000_000), view(count + 1, 400_000_000)]).collect()
+}
+
+#[test]
+fn aggregates_over_a_frame_that_holds_all_rows() {
+    let frames = ["", "ROWS 100000 PRECEDING", "RANGE INTERVAL '1' HOUR PRECEDING"];
+    for (frame, gap_ms) in frames.into_iter().flat_map(|it| [(it, 0), (it, 10)]) {
+        let sql = format!(
+            "{VIEWS} CREATE TABLE result (id INT, visitors BIGINT, first STRING);
+            INSERT INTO result SELECT id, COUNT(DISTINCT who) OVER w, MIN(who) OVER w FROM views WINDOW w AS (ORDER BY ts {frame})"
+        );
+        assert_eq!(assert_linear(&sql, 1_200, |count| views(count, gap_ms)).len(), 1_201);
+    }
+}
+
+#[test]
+fn a_row_far_back() {
+    let sql = format!(
+        "{VIEWS} CREATE TABLE result (id INT, who STRING);
+        INSERT INTO result SELECT id, LAG(who, 1000) OVER (ORDER BY ts) FROM views"
+    );
+    let rows = assert_linear(&sql, 1_200, |count| views(count, 10));
+    assert_eq!(rows.iter().filter(|it| it.contains("null")).count(), 1_000);
+}
+
+#[test]
+fn distinct_values_in_windows_that_grow_or_are_in_a_zone() {
+    for (window, count) in [
+        ("CUMULATE(TABLE views, DESCRIPTOR(ts), INTERVAL '1' HOUR,", 5 + 22),
+        ("TUMBLE(TABLE views, DESCRIPTOR(ts),", 2),
+    ] {
+        let sql = format!(
+            "SET 'table.local-time-zone' = 'America/New_York'; {VIEWS} CREATE TABLE result (ts TIMESTAMP(3), visitors BIGINT);
+            INSERT INTO result SELECT window_end, COUNT(DISTINCT who) FROM {window} INTERVAL '1' DAY) GROUP BY window_start, window_end"
+        );
+        let rows = assert_linear(&sql, 2_000, |count| views(count, 100));
+        assert!(rows[0].ends_with(":2000}") && rows.len() == count, "{rows:?}");
+    }
+}
+
+#[test]
+fn the_rows_whose_value_is_in_a_subquery_or_is_not() {
+    for (test, count) in [("IN", 5_000), ("NOT IN", 0)] {
+        let sql = format!(
+            "CREATE TABLE clicks (id INT, address STRING); CREATE TABLE listed (address STRING); CREATE TABLE result (id INT PRIMARY KEY);
+            INSERT INTO result SELECT id FROM clicks WHERE address {test} (SELECT address FROM listed)"
+        );
+        let rows = assert_linear(&sql, 5_000, |count| {
+            let clicks = (0..count).map(|id| ("clicks", json!({"id": id, "address": "a"})));
+            clicks.chain((0..count).map(|_| ("listed", json!({"address": "a"})))).collect()
+        });
+        assert_eq!(rows.len(), count);
+    }
+}
+
+#[test]
+fn the_items_of_one_long_array() {
+    let sql = "CREATE TABLE orders (items ARRAY<ROW<price INT>>); CREATE TABLE result (price INT);
+        INSERT INTO result SELECT price FROM orders, UNNEST(items) AS u(price)";
+    let order = |count: usize| vec![("orders", json!({"items": vec![json!({"price": 1}); count]}))];
+    assert_eq!(assert_linear(sql, 2_000, order).len(), 2_000);
+}

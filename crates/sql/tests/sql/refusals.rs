@@ -43,8 +43,32 @@ fn what_is_not_supported_is_refused_with_what_would_work() {
         ("SELECT k FROM t, o WHERE t.v = o.v", "several columns"),
         ("SELECT 1 FROM t, o WHERE t.v < o.v", "needs an equality"),
         ("SELECT 1 FROM t JOIN o USING (k)", "with ON"),
-        ("SELECT 1 FROM t WHERE v IN (SELECT v FROM o)", "use a join"),
-        ("SELECT SUM(v) OVER (ORDER BY ts) FROM t", "OVER is supported only"),
+        ("SELECT 1 FROM t WHERE v = 1 OR v IN (SELECT v FROM o)", "use a join"),
+        (
+            "SELECT 1 FROM t WHERE (k, v) NOT IN (SELECT k, v FROM o)",
+            "NOT IN with a subquery of several",
+        ),
+        ("SELECT SUM(v) OVER (ORDER BY v) FROM t", "ORDER BY one ascending time"),
+        ("SELECT LEAD(v) OVER (ORDER BY ts) FROM t", "LEAD is not supported with OVER"),
+        (
+            "SELECT SUM(v) OVER (ORDER BY ts ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM t",
+            "FOLLOWING",
+        ),
+        ("SELECT SUM(v) OVER (ORDER BY ts), COUNT(*) FROM t", "beside GROUP BY"),
+        ("SELECT k FROM t WHERE SUM(v) OVER (ORDER BY ts) > 1", "only in SELECT"),
+        (
+            "SELECT * FROM CUMULATE(TABLE t, DESCRIPTOR(ts), INTERVAL '7' HOUR, INTERVAL '1' DAY)",
+            "multiple",
+        ),
+        ("SELECT * FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '0' DAY)", "positive"),
+        ("SELECT CONVERT_TZ(k, 'UTC', 'Paris') FROM t", "'Paris' is no time zone"),
+        ("SET 'table.local-time-zone' = 'Europe/Paris'", "set that first"),
+        ("SELECT MAX(ARRAY[v]) FROM t", "have no order"),
+        ("SELECT ARRAY[v][0] FROM t", "counted from 1"),
+        ("SELECT ROW(v).w FROM t", "has no field w"),
+        ("SELECT * FROM t, UNNEST(k)", "an array or a map"),
+        ("CREATE TABLE u (a ARRAY<INT> PRIMARY KEY)", "cannot be part of a key"),
+        ("CREATE TABLE u", "no subject u-value"),
         ("SELECT ROW_NUMBER() OVER (ORDER BY v) FROM t", "WHERE n <= N"),
         ("SELECT k FROM t EXCEPT SELECT k FROM o", "UNION"),
         ("SELECT COUNT(*) FROM t GROUP BY TUMBLE(ts, INTERVAL '1' DAY)", "FROM TABLE(TUMBLE("),
@@ -72,6 +96,9 @@ fn a_query_past_a_limit_is_refused() {
         format!("SELECT {}v{} FROM t", "NULLIF(".repeat(40), ", 1)".repeat(40)),
         format!("SELECT v FROM t{}", " UNION ALL SELECT v FROM t".repeat(3000)),
         format!("CREATE VIEW v0 AS SELECT * FROM t; {doubling}"),
+        format!("CREATE TABLE u (a {}INT{})", "ARRAY<".repeat(40), ">".repeat(40)),
+        format!("CREATE TABLE u (a {}INT{})", "ARRAY<".repeat(4000), ">".repeat(4000)),
+        format!("SELECT * FROM {}t{}", "(SELECT ROW(v, v) AS v FROM ".repeat(20), ")".repeat(20)),
     ] {
         assert!(refusal(&sql).contains("at most"), "{}", refusal(&sql));
     }
@@ -123,16 +150,20 @@ fn a_damaged_query_is_refused_or_runs_and_never_panics() {
         "SELECT * FROM t a LEFT JOIN t b ON a.k = b.k AND a.ts BETWEEN b.ts - INTERVAL '1' DAY AND b.ts",
         "SELECT k FROM ( SELECT * , ROW_NUMBER ( ) OVER ( PARTITION BY k ORDER BY v DESC ) n FROM t ) WHERE n <= 2 UNION ALL SELECT k FROM t",
     ];
-    let words = Vec::from_iter(queries.iter().flat_map(|it| it.split(' ')));
     let records =
-        [r#"{"k":"a","v":-2147483648,"d":1e17,"ts":"2024-01-01"}"#, r#"{"ts":"9999-01-01"}"#]
-            .map(|it| ("t", 0, it));
+        [r#"{"k":"a","v":-2147483648,"d":1e17,"ts":"2024-01-01"}"#, r#"{"ts":"9999-01-01"}"#];
+    assert_damage_is_harmless(TABLES, &queries, &records);
+}
+
+fn assert_damage_is_harmless(tables: &str, queries: &[&str], records: &[&str]) {
+    let words = Vec::from_iter(queries.iter().flat_map(|it| it.split(' ')));
+    let records = Vec::from_iter(records.iter().map(|&it| ("t", 0, it)));
     let (mut rng, mut taken) = (SmallRng::seed_from_u64(1), 0);
     for _ in 0..4000 {
         let mut query = Vec::from_iter(queries.choose(&mut rng).unwrap().split(' '));
         let at = rng.random_range(0..query.len());
         query.splice(at..at + rng.random_range(0..2), words.choose(&mut rng).copied());
-        let sql = format!("{TABLES}{}", query.join(" "));
+        let sql = format!("{tables}{}", query.join(" "));
         if Session::default().prepare(&sql).is_ok() {
             select_with_rejects(&sql, &records);
             taken += 1;
@@ -182,4 +213,22 @@ fn no_part_of_a_typed_decimal_or_of_a_test_for_null_is_dropped() {
     assert!(sql.iter().all(|it| Session::of_earlier_releases()[1].prepare(it).is_ok()));
     let sound = format!("{TABLES} SELECT DECIMAL(3, 2) '0.25', DECIMAL '7', k AS isnull FROM t");
     assert!(Session::default().prepare(&sound).is_ok());
+}
+
+#[test]
+fn a_damaged_query_over_nested_values_or_earlier_rows_is_refused_or_runs_and_never_panics() {
+    let table = "SET 'table.local-time-zone' = 'Europe/Paris'; CREATE TABLE t (k STRING, v INT, a ARRAY<ROW<x INT, m MAP<INT, DATE>>>,
+        ts TIMESTAMP_LTZ(3), p AS PROCTIME(), WATERMARK FOR ts AS ts);";
+    let queries = [
+        "SELECT a [ 1 ] . m [ v ] , CARDINALITY ( a ) , MAP [ k , ARRAY [ v , NULL ] ] , ROW ( ts , a ) , CAST ( a AS STRING ) FROM t ORDER BY v DESC , 2 LIMIT 3",
+        "SELECT x , MAP_KEYS ( m ) , ARRAY_CONTAINS ( a , a [ v ] ) FROM t LEFT JOIN UNNEST ( a ) AS u ( x , m ) ON TRUE WHERE v NOT IN ( SELECT v FROM t )",
+        "SELECT LAG ( a , 2 , NULL ) OVER ( ORDER BY ts ) , AVG ( DISTINCT v ) OVER ( PARTITION BY k ORDER BY ts ROWS 1 PRECEDING ) , MD5 ( k ) FROM t",
+        "SELECT MAX ( ts ) , window_time FROM CUMULATE ( TABLE t , DESCRIPTOR ( ts ) , INTERVAL '1' DAY , INTERVAL '2' DAY ) GROUP BY window_start , window_end , window_time",
+        "SELECT CONVERT_TZ ( k , 'UTC' , k ) , FLOOR ( ts TO DAY ) , COUNT ( * ) OVER ( ORDER BY p RANGE INTERVAL '1' DAY PRECEDING ) FROM t",
+    ];
+    let records = [
+        r#"{"k":"a","v":-2147483648,"a":[null,{"x":1,"m":{"1":"0000-01-01"}}],"ts":"0000-01-01"}"#,
+        r#"{"v":2,"a":[],"ts":"9999-12-31 23:59:59"}"#,
+    ];
+    assert_damage_is_harmless(table, &queries, &records);
 }

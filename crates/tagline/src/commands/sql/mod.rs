@@ -65,6 +65,9 @@ pub async fn run(
     }
     let executor = Executor { cluster, admin: OnceCell::new(), json, jobs };
     let mut session = Session::default();
+    for (_, text) in &scripts {
+        executor.supply_schemas(&mut session, text).await?;
+    }
     let actions = match prepare(&mut session, &scripts) {
         Ok(actions) => actions,
         Err(error) if jobs.replacing.replace => return Err(error),
@@ -89,6 +92,17 @@ fn prepare(session: &mut Session, scripts: &[Script<'_>]) -> anyhow::Result<Vec<
 }
 
 impl Executor {
+    /// Gives the session the latest schema of each stream whose table, in this text, names no fields.
+    async fn supply_schemas(&self, session: &mut Session, text: &str) -> anyhow::Result<()> {
+        for stream in Session::schemas_wanted_by(text) {
+            let admin = self.admin.get_or_try_init(|| self.cluster.connect()).await?;
+            schema_supply::describe(admin, &stream, session)
+                .await
+                .with_context(|| format!("looking up the schema of {stream}"))?;
+        }
+        Ok(())
+    }
+
     /// The actions of scripts that would now be refused, if they only resume jobs that an earlier release made of them.
     async fn resumptions(&self, scripts: &[Script<'_>]) -> Option<Vec<Action>> {
         for session in Session::of_earlier_releases() {

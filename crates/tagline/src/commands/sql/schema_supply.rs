@@ -1,11 +1,28 @@
-//! Fetches the schemas of a bare `SELECT`'s records, since the query itself cannot wait for one.
+//! Fetches the schemas of tables, and those of a bare `SELECT`'s records, since SQL itself cannot wait for one.
 
 use std::collections::BTreeMap;
 
 use tagline_batch::Record;
-use tagline_metadata::{Admin, SchemaClient, Stream};
-use tagline_schema::{RecordReader, Schemas, Unread};
-use tagline_sql::LocalRun;
+use tagline_metadata::{Admin, SchemaClient, SchemaName, Stream};
+use tagline_schema::{RecordReader, SchemaId, Schemas, Unread};
+use tagline_sql::{LocalRun, Session};
+
+/// Gives a session the schema of a stream's values, if there is one: that of its bare Protobuf, or else its subject's latest.
+pub(super) async fn describe(
+    admin: &Admin,
+    stream: &str,
+    session: &mut Session,
+) -> anyhow::Result<()> {
+    let bare = admin.catalog().await?.stream(stream).and_then(|it| it.bare_type.clone());
+    let name = match &bare {
+        Some(bare) => SchemaName::Id(SchemaId::Id(bare.id)),
+        None => SchemaName::Latest(format!("{stream}-value")),
+    };
+    if let Some((_, schema)) = SchemaClient::new(admin.clone()).get(name).await? {
+        session.add_schema(stream, schema, bare.map(|it| it.message));
+    }
+    Ok(())
+}
 
 pub(super) struct SchemaSupply {
     client: SchemaClient,

@@ -26,7 +26,10 @@ pub(super) async fn run(mut session: Session, executor: &Executor) -> anyhow::Re
         editor.add_history_entry(text.trim_end())?;
         _ = editor.append_history(&history);
         let outcome = tokio::select! {
-            outcome = async { executor.execute(session.prepare(&text)?).await } => outcome,
+            outcome = async {
+                executor.supply_schemas(&mut session, &text).await?;
+                executor.execute(session.prepare(&text)?).await
+            } => outcome,
             interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
         };
         if let Err(error) = outcome {
