@@ -148,11 +148,11 @@ def expression(rng: random.Random, kind: str, depth: int, found: dict[str, None]
     return text
 
 
-def ask_flink(lines: list[str]) -> list[str]:
+def ask_flink(program: str, lines: list[str]) -> list[str]:
     with tempfile.NamedTemporaryFile("r") as classpath:
         subprocess.run(["mvn", "-q", "-B", "-f", HERE / "pom.xml", "dependency:build-classpath", f"-Dmdep.outputFile={classpath.name}"], check=True,
                        stdout=subprocess.DEVNULL)
-        java = ["java", "-Xmx2g", "-XX:+UseSerialGC", "-Duser.timezone=UTC", "-Dfile.encoding=UTF-8", "-cp", classpath.read(), str(HERE / "Answers.java")]
+        java = ["java", "-Xmx2g", "-XX:+UseSerialGC", "-Duser.timezone=UTC", "-Dfile.encoding=UTF-8", "-cp", classpath.read(), str(HERE / program)]
     return subprocess.run(java, input="\n".join(lines), stdout=subprocess.PIPE, encoding="utf-8", check=True).stdout.split("\n")[:-1]
 
 
@@ -170,7 +170,7 @@ def main() -> None:
 
     table = ", ".join(f"{name} {type_name}" for name, _, type_name in columns)
     constants = [", ".join(constant(row[name], type_name) for name, _, type_name in columns) for row in rows]
-    answers = ask_flink([table, json.dumps(constants), *map(json.dumps, found)])
+    answers = ask_flink("Answers.java", [table, json.dumps(constants), *map(json.dumps, found)])
     lines = [[table, *rows], *([text, *json.loads(answer)] for text, answer in zip(found, answers, strict=True) if answer != "[]")]
     print(*(json.dumps(it, ensure_ascii=False, separators=(",", ":")) for it in lines), sep="\n")
 
