@@ -19,7 +19,7 @@ const (
 )
 
 type options struct {
-	brokers, sender                         string
+	brokers, sender, format                 string
 	rate, producers                         int64
 	seconds, warmup                         int
 	linger, clickLinger, lateness           time.Duration
@@ -59,6 +59,7 @@ func parseOptions() *options {
 	flag.Func("bots", "`FROM-TO`: in these seconds, the fleet sends as many unmatched clicks again as there are real clicks", o.bots.parse)
 	flag.StringVar(&o.brokers, "brokers", "127.0.0.1:9092", "host:port, or several with commas between")
 	flag.StringVar(&o.sender, "sender", "", "a `command` that sends the events in place of franz-go: see clients/build")
+	flag.StringVar(&o.format, "format", "json", "json, avro or protobuf: how franz-go sends the standard load's events")
 	flag.DurationVar(&o.encodeAhead, "encode-ahead", 0, "encode the batches up to this long before they are due, and send them without franz-go")
 	flag.Int64Var(&o.rate, "rate", 2_000_000, "events a second, in all")
 	flag.Int64Var(&o.producers, "producers", 0, "producers, each of which writes to every partition (default: 6, or 500 for the fleet's load)")
@@ -113,6 +114,8 @@ func parseOptions() *options {
 	require(o.shares == 1 || o.startMs != 0, "--share needs --start")
 	require(0 <= o.spellFrom && o.spellFrom <= o.spellTo && o.spellTo <= o.seconds, "--spell must lie within --seconds")
 	require(o.wide || *load == "standard", "--load is standard or fleet")
+	require(o.format == "json" || (o.format == "avro" || o.format == "protobuf") && !o.wide && o.sender == "",
+		"--format is json, or for the standard load without --sender, avro or protobuf")
 	require(o.wide || o.routineFaults == routineFaults{} && len(o.relays) == 0, "--redeploy, --backlog, --bots and --relay need --load fleet")
 	require(!o.wide || o.sender == "" && o.encodeAhead == 0 && !o.misplace && o.apartFrom == 0,
 		"--load fleet takes no --sender, --encode-ahead, --misplace or --apart-from")
@@ -140,6 +143,9 @@ func main() {
 	go collectGarbage()
 
 	t := &trial{options: o, recipe: newRecipe(o)}
+	if o.format != "json" {
+		t.recipe.binary = registerSchemas(o)
+	}
 	if !o.sends {
 		t.fleet = noFleet{}
 	} else if o.wide {

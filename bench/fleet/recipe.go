@@ -54,6 +54,8 @@ type recipe struct {
 	duplicateLag int64
 	producers    int64
 	advertisers  int
+	// Nil for JSON.
+	binary *binaryFormat
 	// The rest is for the fleet's load. The standard load has no shapes.
 	shapes *shapes
 	routineFaults
@@ -179,6 +181,8 @@ func (r *recipe) isClick(event *row, n int64) bool {
 func (r *recipe) appendEvent(value []byte, s stream, n, ts int64) (key, _ []byte) {
 	if r.shapes != nil {
 		return r.appendWideEvent(value, s, n, ts)
+	} else if r.binary != nil {
+		return r.appendBinaryEvent(value, s, n, ts)
 	}
 	id := r.id(s, n)
 	if s == clicks {

@@ -58,7 +58,9 @@ func (r *recipe) parseID(text []byte) (id uint64, ok bool) {
 
 // parseEvent reads the ids and the ts of an input. It is slow for wide events, and needed only for those that were late.
 func (r *recipe) parseEvent(value []byte) row {
-	if r.shapes == nil {
+	if r.binary != nil && len(value) > 0 && value[0] == 0 {
+		return r.binary.parse(value)
+	} else if r.shapes == nil {
 		return parseRow(value)
 	}
 	var read struct {
