@@ -29,7 +29,9 @@ var (
 	nodes   = flag.String("nodes", "127.0.0.1:9092", "host:port, or several with commas between")
 	rate    = flag.Int("rate", 50_000, "lookups a second, in all")
 	seconds = flag.Int("seconds", 20, "for how long they are timed")
-	warmup  = flag.Int("warmup", 3, "seconds before that, in which the nodes make their copies")
+	warmup  = flag.Int("warmup", 3, "seconds before that, at a low rate")
+	idle    = flag.Int("idle", 0, "how many idle accounts there are; they get half of the lookups, evenly")
+	opens   = flag.Bool("open", false, "only open those accounts")
 	sources = flag.String("sources", "127.0.0.1", "local addresses, each with 50 connections to every node")
 )
 
@@ -57,7 +59,7 @@ type answer struct {
 
 // The accounts of the latest charges, so that busy advertisers are asked about most.
 var recent [1 << 12]atomic.Pointer[account]
-var charged, stale, failed atomic.Int64
+var charged, stale, failed, misplaced atomic.Int64
 
 func after(text []byte, name string) []byte {
 	_, rest, _ := bytes.Cut(text, []byte(name))
@@ -117,14 +119,28 @@ func readResponse(reader *bufio.Reader, buffer []byte) []byte {
 // ask makes a lookup for each time that it takes from `due`. It counts the wait from that time.
 func ask(connection net.Conn, due <-chan time.Time) (answers []answer) {
 	reader, buffer := bufio.NewReader(connection), make([]byte, 4096)
-	for at := range due {
-		a := recent[rand.Int64N(min(charged.Load(), int64(len(recent))))].Load()
-		seen := a.last()
-		request := fmt.Appendf(buffer[:0], "GET /api/jobs/billing/state/accounts/%s HTTP/1.1\r\nHost: localhost\r\n\r\n", a.name)
+	get := func(name string) []byte {
+		request := fmt.Appendf(buffer[:0], "GET /api/jobs/billing/state/accounts/%s HTTP/1.1\r\nHost: localhost\r\n\r\n", name)
 		if _, err := connection.Write(request); err != nil {
 			log.Fatal(err)
 		}
-		body := readResponse(reader, buffer)
+		return readResponse(reader, buffer)
+	}
+	for at := range due {
+		if *idle > 0 && rand.N(2) == 0 {
+			number := rand.N(*idle)
+			if body := get(idleName(number)); body == nil {
+				failed.Add(1)
+			} else if string(after(body, `"armed":`)) != strconv.FormatUint(idleBudget(number), 10) {
+				misplaced.Add(1)
+			} else {
+				answers = append(answers, answer{wait: time.Since(at)})
+			}
+			continue
+		}
+		a := recent[rand.Int64N(min(charged.Load(), int64(len(recent))))].Load()
+		seen := a.last()
+		body := get(a.name)
 		if found := pointIn(body); body == nil {
 			failed.Add(1)
 		} else if found.seq < seen.seq {
@@ -159,6 +175,10 @@ func run(connections []net.Conn, rate, seconds int) []answer {
 
 func main() {
 	flag.Parse()
+	if *opens {
+		openAccounts(*idle)
+		return
+	}
 	go readCharges()
 	for deadline := time.Now().Add(30 * time.Second); charged.Load() == 0; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -185,8 +205,11 @@ func main() {
 
 	// An answer may be ahead of the charges that had been read by then.
 	time.Sleep(2 * time.Second)
-	wrong := 0
+	wrong := misplaced.Load()
 	for _, it := range answers {
+		if it.account == nil {
+			continue
+		}
 		it.account.Lock()
 		if at := it.seq - it.account.charges[0].seq; at >= uint64(len(it.account.charges)) || it.account.charges[at] != it.point {
 			wrong++
