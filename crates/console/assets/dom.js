@@ -56,5 +56,5 @@ export function table(columns, rows) {
   return html("div", { class: "scroll" }, html("table", {}, head, body));
 }
 
-export const field = (label, name, value, type = "text") =>
-  html("label", {}, label, html("input", { name, type, value, min: 0, autocomplete: "off" }));
+export const field = (label, name, value, type = "text", placeholder = null) =>
+  html("label", {}, label, html("input", { name, type, value, placeholder, min: 0, autocomplete: "off" }));

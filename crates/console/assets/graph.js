@@ -48,22 +48,22 @@ export function graph(history, job, outline) {
 }
 
 const middle = (box) => box.y + box.height / 2;
-const clip = (name) => (name.length > 15 ? `${name.slice(0, 14)}…` : name);
+export const clip = (name, most = 15) => (name.length > most ? `${name.slice(0, most - 1)}…` : name);
 
-function edge([from, to, flow]) {
+export function edge([from, to, flow]) {
   const [x1, y1, x2, y2] = [from.x + from.width, middle(from), to.x, middle(to)];
   const d = `M${x1},${y1} C${(x1 + x2) / 2},${y1} ${(x1 + x2) / 2},${y2} ${x2},${y2}`;
   const width = 1 + Math.round(Math.log10(1 + (flow ?? 0))) * 0.6;
   return svg("path", { class: flow > 0 ? "edge busy" : "edge", d, "stroke-width": width });
 }
 
-function frame({ x, y, width, height, name }, kind, href, ...content) {
+export function frame({ x, y, width, height, name }, kind, href, ...content) {
   const rx = kind === "stream" ? height / 2 : 10;
   return svg("a", { class: kind, href, transform: `translate(${x} ${y})` },
     svg("title", {}, name), svg("rect", { width, height, rx }), content);
 }
 
-function stream(box, flow) {
+export function stream(box, flow) {
   return frame(box, "stream", route("streams", { stream: box.name }),
     svg("text", { x: 14, y: 22 }, clip(box.name)),
     svg("text", { class: "dim end", x: box.width - 14, y: 22 }, rate(flow)));

@@ -5,13 +5,15 @@ import { groupsPage } from "./groups.js";
 import { History } from "./history.js";
 import { jobPage } from "./job.js";
 import { logPage } from "./log.js";
+import { pipelinePage } from "./pipeline.js";
+import { searchPage } from "./search.js";
 import { ask, streamsPage } from "./streams.js";
 import { tasksPage } from "./tasks.js";
 
 const PERIOD_MS = 1000;
-const TITLES = { job: "Job", tasks: "Tasks", log: "Log", streams: "Streams", groups: "Groups" };
-const LIVE_PAGES = { job: jobPage, tasks: tasksPage, log: logPage };
-const FETCHED_PAGES = { streams: streamsPage, groups: groupsPage };
+const TITLES = { job: "Job", pipeline: "Pipeline", tasks: "Tasks", log: "Log", streams: "Streams", groups: "Groups" };
+const LIVE_PAGES = { job: jobPage, pipeline: pipelinePage, tasks: tasksPage, log: logPage };
+const FETCHED_PAGES = { streams: streamsPage, groups: groupsPage, search: searchPage };
 
 const history = new History();
 const part = (id) => document.getElementById(id);
@@ -19,7 +21,7 @@ const part = (id) => document.getElementById(id);
 function whereabouts() {
   const [name, query] = location.hash.slice(1).split("?");
   const options = Object.fromEntries(new URLSearchParams(query));
-  return { page: Object.hasOwn(TITLES, name) ? name : "job", options };
+  return { page: Object.hasOwn(TITLES, name) || name === "search" ? name : "job", options };
 }
 
 function draw() {
@@ -38,9 +40,12 @@ function draw() {
 async function navigate() {
   const [{ page, options }, address] = [whereabouts(), location.hash];
   draw();
+  if (page === "search") part("search").elements.q.value = options.q ?? "";
+  part("page").classList.toggle("waiting", page === "search" || page === "streams");
   if (!(page in FETCHED_PAGES)) return;
   const content = await FETCHED_PAGES[page](options);
   if (location.hash !== address) return;
+  part("page").classList.remove("waiting");
   show(part("page"), content);
   if (options.explain) scrollTo(0, 0);
 }
@@ -69,7 +74,7 @@ async function poll() {
 addEventListener("hashchange", navigate);
 addEventListener("submit", (event) => {
   event.preventDefault();
-  const { page, options } = whereabouts();
+  const { page, options } = event.target === part("search") ? { page: "search" } : whereabouts();
   go(route(page, { ...options, ...Object.fromEntries(new FormData(event.target)) }));
 });
 addEventListener("click", ({ target }) => {

@@ -1,7 +1,10 @@
-// The stream browser: a page of one partition's records, and the marker behind an output.
+// The stream browser: a page of one partition's records, a search by key and time, and the marker behind an output.
 
 import { card, empty, field, html, route, table } from "./dom.js";
 import { moment, offsets, plural } from "./format.js";
+import { exactText, millis } from "./typed.js";
+
+const TIME_FORM = "2027-01-08 09:30";
 
 /** The server's answer, or what is wrong as `problem`. */
 export async function ask(path, options = {}) {
@@ -22,24 +25,70 @@ export async function streamsPage(options) {
     return card("Streams", null, empty(streams.problem ?? "There are no streams yet."));
   }
   const stream = streams.find((it) => it.name === options.stream) ?? streams[0];
+  const links = streams.map(({ name, partitions }) =>
+    html("a", { href: route("streams", { stream: name }), "aria-current": name === stream.name },
+      name, html("small", {}, partitions)));
+  const isSearch = options.key || options.from || options.until;
+  return html("div", { class: "browser" },
+    html("nav", { class: "card" }, links),
+    html("div", {}, await (isSearch ? findings : partitionPage)(stream, options)));
+}
+
+async function partitionPage(stream, options) {
   const place = { stream: stream.name, partition: options.partition || 0 };
   const [page, marker] = await Promise.all([
     ask("records", options.offset ? { ...place, offset: options.offset } : place),
     options.explain && ask("explain", { ...place, offset: options.explain }),
   ]);
-  const links = streams.map(({ name, partitions }) =>
-    html("a", { href: route("streams", { stream: name }), "aria-current": name === stream.name },
-      name, html("small", {}, partitions)));
   const kept = page.end > page.start ? `offsets ${offsets(page.start, page.end)}` : "empty";
   const note = `${plural(stream.partitions, "partition")}; partition ${place.partition}: ${kept}`;
-  return html("div", { class: "browser" },
-    html("nav", { class: "card" }, links),
-    html("div", {},
-      html("div", {}, marker && explanation(options.explain, marker)),
-      card(stream.name, !page.problem && note,
-        controls(place, options.offset, page),
-        page.problem ? empty(page.problem) : records(stream, place, page))));
+  return [
+    html("div", {}, marker && explanation(options.explain, marker)),
+    card(stream.name, !page.problem && note,
+      searchForm(stream, {}),
+      controls(place, options.offset, page),
+      page.problem ? empty(page.problem) : records(stream, place, page)),
+  ];
 }
+
+function searchForm({ name }, { key, from, until }) {
+  return html("form", { id: JSON.stringify([name, key, from, until]) },
+    html("input", { type: "hidden", name: "stream", value: name }),
+    html("input", { type: "hidden", name: "next" }),
+    field("Key", "key", key),
+    field("Time from", "from", from, "text", TIME_FORM),
+    field("until", "until", until, "text", TIME_FORM),
+    html("button", {}, "Find"),
+    html("small", {}, "in all partitions; times are UTC"));
+}
+
+/** One request's worth of a search. */
+async function findings(stream, { key, from, until, next }) {
+  const [searched, offset] = (next || "0,0").split(",");
+  const wish = { stream: stream.name, searched, offset, ...(key && { key: exactText(key) }) };
+  let problem;
+  for (const [name, typed] of [["from_ms", from], ["until_ms", until]].filter((it) => it[1]?.trim())) {
+    wish[name] = millis(typed);
+    if (Number.isNaN(wish[name])) problem = `"${typed}" is no time. Write it like ${TIME_FORM}, or as seconds or milliseconds since 1970.`;
+  }
+  const found = problem ? { problem } : await ask("find", wish);
+  const form = searchForm(stream, { key, from, until });
+  if (found.problem) return [html("div"), card(stream.name, null, form, empty(found.problem))];
+  const all = plural(found.partitions, "partition");
+  const note = found.next ? `${found.next[0]} of ${all} searched` : `${all} searched`;
+  const context = ({ partition, offset }) =>
+    html("a", { href: route("streams", { stream: stream.name, partition, offset }) }, offset);
+  const columns = [["partition", (it) => it.partition, "number"], ["offset", context, "number"],
+    ["timestamp", (it) => moment(it.timestamp_ms), "dim"], ...CONTENTS];
+  const nothing = found.next ? "Nothing found so far." : next ? "No further records match." : "No record that is kept matches.";
+  const href = route("streams", { stream: stream.name, key, from, until, next: found.next });
+  return [html("div"), card(stream.name, note, form,
+    found.records.length ? table(columns, found.records) : empty(nothing),
+    found.next && html("p", { class: "links" }, html("a", { class: "button", href }, "Search on")))];
+}
+
+const text = (value) => value ?? html("i", {}, "null");
+const CONTENTS = [["key", (it) => text(it.key), "content key"], ["value", (it) => text(it.value), "content value"]];
 
 function controls(place, offset, { start = 0, end = 0, older = 0, records = [] }) {
   const newer = records.length ? records.at(-1).offset + 1 : end;
@@ -58,7 +107,6 @@ function controls(place, offset, { start = 0, end = 0, older = 0, records = [] }
 
 function records(stream, place, page) {
   if (page.records.length === 0) return empty("No records here.");
-  const text = (value) => value ?? html("i", {}, "null");
   const explain = ({ offset }) => {
     const href = route("streams", { ...place, offset: page.records[0].offset, explain: offset });
     return html("a", { href }, "explain");
@@ -66,8 +114,7 @@ function records(stream, place, page) {
   return table([
     ["offset", (it) => it.offset, "number"],
     ["logged", (it) => moment(it.logged_ms), "dim"],
-    ["key", (it) => text(it.key), "content key"],
-    ["value", (it) => text(it.value), "content value"],
+    ...CONTENTS,
     ...(stream.is_output ? [["", explain]] : []),
   ], page.records);
 }

@@ -22,6 +22,9 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/tasks.js", SCRIPT, include_str!("../assets/tasks.js")),
     ("/log.js", SCRIPT, include_str!("../assets/log.js")),
     ("/groups.js", SCRIPT, include_str!("../assets/groups.js")),
+    ("/pipeline.js", SCRIPT, include_str!("../assets/pipeline.js")),
+    ("/search.js", SCRIPT, include_str!("../assets/search.js")),
+    ("/typed.js", SCRIPT, include_str!("../assets/typed.js")),
     ("/streams.js", SCRIPT, include_str!("../assets/streams.js")),
 ];
 

@@ -1,5 +1,6 @@
 //! The stream browser: which streams there are, a page of one partition, and an output's marker.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -7,19 +8,20 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
-use tagline_batch::{Batch, BatchError, Unpacker};
+use tagline_batch::{Batch, BatchError, Record, Unpacker};
 use tagline_compaction::CompactedReader;
 use tagline_dataflow::inspect::{self, Explanation};
 use tagline_log::{Client, Failure, ReadSpec, Seek, Slice, Tag, TagInfo};
-use tagline_metadata::{RecordText, SCHEMA_PATIENCE};
+use tagline_metadata::{RecordFilter, RecordText, SCHEMA_PATIENCE};
 use tokio::runtime::Handle;
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::principal::Principal;
 use crate::{Problem, Shared};
 
-const PAGE_RECORDS: u64 = 50;
+pub(crate) const PAGE_RECORDS: u64 = 50;
 /// Keys and values are cut to this length.
 const SHOWN_BYTES: usize = 4096;
 const NOT_TEXT: &str = " (not UTF-8, shown with escapes)";
@@ -42,7 +44,7 @@ pub struct Place {
     offset: Option<u64>,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Serialize)]
 pub struct Page {
     /// The oldest offset that is retained.
     start: u64,
@@ -54,8 +56,10 @@ pub struct Page {
 }
 
 #[derive(Serialize)]
-struct Row {
+pub(crate) struct Row {
+    partition: u32,
     offset: u64,
+    timestamp_ms: i64,
     logged_ms: u64,
     key: Option<String>,
     value: Option<String>,
@@ -93,14 +97,24 @@ pub async fn explain(
 ) -> Result<Json<Explanation>, Problem> {
     let offset = offset.ok_or(Problem(StatusCode::BAD_REQUEST, "an offset is needed".into()))?;
     visitor.partition(&console, &stream, partition).await?;
-    // A replay keeps a thread busy, so it gets its own, and only one runs at a time.
-    let turn = console.replays.clone().lock_owned().await;
-    let replay = spawn_blocking(move || {
-        let (client, catalog, _turn) = (console.host.admin.client(), visitor.catalog, turn);
-        let found = inspect::explain(client, &catalog, &stream, partition, offset);
-        Handle::current().block_on(patiently(found.err_into()))
+    let admin = console.host.admin.clone();
+    on_own_thread(&console.replays, async move || {
+        Ok(inspect::explain(admin.client(), &visitor.catalog, &stream, partition, offset).await?)
+    })
+    .await
+}
+
+/// For work that keeps a thread busy. Of all work with this lock, one piece runs at a time.
+pub(crate) async fn on_own_thread<T: Send + 'static>(
+    lock: &Arc<Mutex<()>>,
+    work: impl AsyncFnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<Json<T>, Problem> {
+    let turn = lock.clone().lock_owned().await;
+    let done = spawn_blocking(move || {
+        let _turn = turn;
+        Handle::current().block_on(patiently(work()))
     });
-    replay.await.map_err(|crash| Problem(StatusCode::INTERNAL_SERVER_ERROR, crash.to_string()))?
+    done.await.map_err(|crash| Problem(StatusCode::INTERNAL_SERVER_ERROR, crash.to_string()))?
 }
 
 async fn patiently<T>(work: impl Future<Output = Result<T, Problem>>) -> Result<Json<T>, Problem> {
@@ -111,7 +125,7 @@ async fn read_page(
     client: &Client,
     tag: Tag,
     offset: Option<u64>,
-    mut text: RecordText,
+    text: RecordText,
 ) -> Result<Page, Problem> {
     let info = client.survey(&[tag]).await?.pop().ok_or(Failure::Unknown)?;
     let (oldest, end) = (client.first(&info).await?, info.end_offset());
@@ -119,17 +133,19 @@ async fn read_page(
     let page_before =
         |offset| info.gaps.nth(info.gaps.count(0..offset).saturating_sub(PAGE_RECORDS));
     let from = offset.unwrap_or(page_before(end)).max(start);
-    let mut older_end = from;
+    let (mut older_end, filter) = (from, &RecordFilter::default());
+    let scan = |decoder| Scan { filter, decoder, deadline: None };
     if info.live_survivors().is_some() {
         let first_from = |offset| {
-            let page = fill(client, &info, offset, Page::default(), None);
-            page.map_ok(|page| page.records.first().map(|it| it.offset))
+            scan(None)
+                .run(client, &info, offset)
+                .map_ok(|(rows, _)| rows.first().map(|it| it.offset))
         };
         older_end = end_of_older(start, from.min(end), first_from).await?;
     }
     let older = page_before(older_end).max(start);
-    fill(client, &info, from, Page { start, end, older, records: Vec::new() }, Some(&mut text))
-        .await
+    let (records, _) = scan(Some(text)).run(client, &info, from).await?;
+    Ok(Page { start, end, older, records })
 }
 
 /// The offset after the last record below `from`, or else `start`. Compaction leaves offsets without records.
@@ -149,70 +165,85 @@ async fn end_of_older<F: Future<Output = Result<Option<u64>, Problem>>>(
     Ok(start)
 }
 
-async fn fill(
-    client: &Client,
-    info: &TagInfo,
-    from: u64,
-    mut page: Page,
-    mut text: Option<&mut RecordText>,
-) -> Result<Page, Problem> {
-    let (tag, shard) = (info.tag, info.tag.anchor());
-    let (tag_starts, through) = match info.live_survivors().filter(|it| from < it.offsets.end) {
-        Some(_) => Default::default(),
-        None => {
-            let first = client.seek(shard, tag, Seek::Offset(from)).await?;
-            let Some(first) = first else { return Ok(page) };
-            ([(tag, first.stamp.previous())].into(), first.stamp)
-        }
-    };
-    let through = Some(through.max(info.last.unwrap_or_default().stamp));
-    let spec = ReadSpec { tag_starts, through, window_bytes: 64 << 10, ..ReadSpec::new([tag]) };
-    let (mut reader, mut unpacker) =
-        (CompactedReader::new(client, spec, Some(from)), Unpacker::new());
-    let trimmed = |_| Problem(StatusCode::GONE, "these records have just been trimmed".into());
-    let garbled = |it: BatchError| Problem(StatusCode::INTERNAL_SERVER_ERROR, it.to_string());
-    while !page.is_full()
-        && let Some(slices) = reader.next().await.map_err(trimmed)?
-    {
-        for slice in &slices {
-            page.add(slice, from, &mut unpacker, &mut text).await.map_err(garbled)?;
-        }
-    }
-    Ok(page)
+/// A read of one partition, for a page of the records that are wanted.
+pub(crate) struct Scan<'a> {
+    pub filter: &'a RecordFilter,
+    pub decoder: Option<RecordText>,
+    /// It reads no further slices after this.
+    pub deadline: Option<Instant>,
 }
 
-impl Page {
-    fn is_full(&self) -> bool {
-        self.records.len() as u64 >= PAGE_RECORDS
-    }
-
-    async fn add(
-        &mut self,
-        slice: &Slice,
+impl Scan<'_> {
+    /// Gives the records, and the offset at which it has stopped unless that is the partition's end.
+    pub async fn run(
+        mut self,
+        client: &Client,
+        info: &TagInfo,
         from: u64,
-        unpacker: &mut Unpacker,
-        decoder: &mut Option<&mut RecordText>,
-    ) -> Result<(), BatchError> {
-        if self.is_full() {
-            return Ok(());
-        }
-        for record in unpacker.records(Batch::parse(&slice.data)?)? {
-            let (record, logged_ms) = (record?, slice.mark.logged_ms);
-            let offset = slice.mark.offset + u64::from(record.index);
-            if offset >= from && !self.is_full() {
-                let mut shown = [record.key, record.value].map(|it| it.map(Into::into));
-                if let Some(it) = decoder {
-                    // Without the registry, or the right to it, the page shows what is stored.
-                    match timeout(SCHEMA_PATIENCE, it.of(&record)).await {
-                        Ok(Ok(decoded)) => shown = decoded,
-                        _ => *decoder = None,
+    ) -> Result<(Vec<Row>, Option<u64>), Problem> {
+        let (tag, shard, mut rows) = (info.tag, info.tag.anchor(), Vec::new());
+        let (tag_starts, through) = match info.live_survivors().filter(|it| from < it.offsets.end) {
+            Some(_) => Default::default(),
+            None if from >= info.end_offset() => return Ok((rows, None)),
+            None => {
+                let first = client.seek(shard, tag, Seek::Offset(from)).await?;
+                let Some(first) = first else { return Ok((rows, None)) };
+                ([(tag, first.stamp.previous())].into(), first.stamp)
+            }
+        };
+        let through = Some(through.max(info.last.unwrap_or_default().stamp));
+        let window_bytes = if self.deadline.is_some() { 512 << 10 } else { 64 << 10 };
+        let spec = ReadSpec { tag_starts, through, window_bytes, ..ReadSpec::new([tag]) };
+        let (mut reader, mut unpacker) =
+            (CompactedReader::new(client, spec, Some(from)), Unpacker::new());
+        let trimmed = |_| Problem(StatusCode::GONE, "these records have just been trimmed".into());
+        let garbled = |it: BatchError| Problem(StatusCode::INTERNAL_SERVER_ERROR, it.to_string());
+        while let Some(slices) = reader.next().await.map_err(trimmed)? {
+            for slice in &slices {
+                let batch = Batch::parse(&slice.data).map_err(garbled)?;
+                for record in unpacker.records(batch).map_err(garbled)? {
+                    let record = record.map_err(garbled)?;
+                    let offset = slice.mark.offset + u64::from(record.index);
+                    if offset >= from && self.wants(&record).await? {
+                        rows.push(self.show(slice, offset, &record).await);
+                        if rows.len() as u64 == PAGE_RECORDS {
+                            return Ok((
+                                rows,
+                                Some(offset + 1).filter(|&it| it < info.end_offset()),
+                            ));
+                        }
                     }
                 }
-                let [key, value] = shown.map(|it| it.as_deref().map(text));
-                self.records.push(Row { offset, logged_ms, key, value });
+                let next = slice.mark.end_offset();
+                if next < info.end_offset() && self.deadline.is_some_and(|it| Instant::now() >= it)
+                {
+                    return Ok((rows, Some(next.max(from))));
+                }
             }
         }
-        Ok(())
+        Ok((rows, None))
+    }
+
+    /// A search that could not read some keys must not pass for a whole one.
+    async fn wants(&mut self, record: &Record<'_>) -> Result<bool, Problem> {
+        self.filter.takes(record, self.decoder.as_mut()).await.map_err(|error| {
+            Problem(StatusCode::SERVICE_UNAVAILABLE, format!("a key cannot be read: {error}"))
+        })
+    }
+
+    async fn show(&mut self, slice: &Slice, offset: u64, record: &Record<'_>) -> Row {
+        let mut shown = [record.key, record.value].map(|it| it.map(Into::into));
+        if let Some(it) = &mut self.decoder {
+            // Without the registry, or the right to it, the page shows what is stored.
+            match timeout(SCHEMA_PATIENCE, it.of(record)).await {
+                Ok(Ok(decoded)) => shown = decoded,
+                _ if self.filter.key().is_some() => {}
+                _ => self.decoder = None,
+            }
+        }
+        let [key, value] = shown.map(|it| it.as_deref().map(text));
+        let (partition, logged_ms) = (slice.tag.index(), slice.mark.logged_ms);
+        Row { partition, offset, timestamp_ms: record.timestamp_ms, logged_ms, key, value }
     }
 }
 

@@ -10,6 +10,7 @@
 mod assets;
 mod browse;
 mod consumption;
+mod find;
 mod health;
 mod lookup;
 mod metrics;
@@ -66,7 +67,9 @@ struct Console {
     host: Host,
     overviews: overview::Cache,
     consumption: consumption::Cache,
+    /// Each is held by the one piece of such work that is under way.
     replays: Arc<Mutex<()>>,
+    searches: Arc<Mutex<()>>,
 }
 
 type Shared = Arc<Console>;
@@ -85,6 +88,7 @@ pub fn routes(host: Host) -> Router {
         overviews: overview::Cache::default(),
         consumption: consumption::Cache::default(),
         replays: Arc::default(),
+        searches: Arc::default(),
     });
     Router::new()
         .route("/healthz", get(health::liveness))
@@ -95,6 +99,7 @@ pub fn routes(host: Host) -> Router {
         .route("/api/groups", get(consumption::groups))
         .route("/api/streams", get(browse::streams))
         .route("/api/records", get(browse::records))
+        .route("/api/find", get(find::find))
         .route("/api/explain", get(browse::explain))
         .route("/api/jobs/{job}/state/{name}/", get(lookup::state))
         .route("/api/jobs/{job}/state/{name}/{*key}", get(lookup::state))

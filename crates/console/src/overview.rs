@@ -37,6 +37,8 @@ struct Overview {
     #[serde(flatten)]
     status: Status,
     outlines: BTreeMap<String, Outline>,
+    /// The names of the jobs that are sinks.
+    sinks: Vec<String>,
     /// How many records each job's streams have had, or null if a shard is not answering.
     records: BTreeMap<String, Option<u64>>,
     latency_bounds_ms: &'static [u32],
@@ -63,11 +65,13 @@ async fn survey(console: &Console, viewer: &Viewer) -> Overview {
     let client = admin.client().with_patience(PATIENCE);
     let (status, records) = join(admin.status_for(viewer), count_records(&client, &catalog)).await;
     let outlines = catalog.jobs.values().map(|job| (job.plan.name.clone(), Outline::of(job)));
+    let sinks = catalog.jobs.values().filter(|job| job.plan.connector.is_some());
     Overview {
         at_ms: now.as_millis() as u64,
         node: console.host.node,
         status,
         outlines: outlines.collect(),
+        sinks: sinks.map(|job| job.plan.name.clone()).collect(),
         records,
         latency_bounds_ms: &Latencies::BOUNDS_MS,
     }

@@ -37,6 +37,8 @@ pub use start::StartArgs;
 pub use state::StateArgs;
 pub use tagline_worker::WorkerArgs;
 pub use tagline_worker::machine_memory_bytes;
+#[doc(hidden)]
+pub use time::parse_time;
 pub use upgrade::{RolloutArgs, UpgradeArgs};
 
 /// Runs and starts this program's Tagline jobs. Use `tagline` itself to watch and stop them.

@@ -10,7 +10,7 @@ const FORMS: &str = "write it like \"2027-01-08 09:30\", 2027-01-08T09:30:00Z, 0
     \"2h ago\", now, or as seconds or milliseconds since 1970";
 
 /// A time without a zone is in this machine's.
-pub(super) fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+pub fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     parse_at(text, &Zoned::now()).map(SystemTime::from).ok_or(FORMS)
 }
 

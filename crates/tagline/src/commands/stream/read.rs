@@ -5,19 +5,22 @@
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
+use futures::future::try_join_all;
 use futures::stream::{BoxStream, SelectAll, StreamExt, try_unfold};
 use tagline_batch::{Batch, Record, Unpacker};
 use tagline_compaction::CompactedReader;
 use tagline_log::{Client, Cursor, Position, ReadSpec, Seek, Slice, Stamp, Start, Tag, TagInfo};
-use tagline_metadata::{Admin, Catalog, RecordText, Stream};
+use tagline_metadata::{Admin, Catalog, RecordFilter, RecordText, Stream};
+use tagline_stream::cli::parse_time;
 
 use crate::output;
 
 /// How often a stream that is followed is looked up again.
 const CATALOG_PAUSE: Duration = Duration::from_secs(2);
+const RAW_ADVICE: &str = "--raw prints records without their schemas";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,6 +31,15 @@ pub struct Args {
     /// Start at this offset of the partition [default: the oldest that is kept]
     #[arg(long, short, requires = "partition", value_name = "N")]
     offset: Option<u64>,
+    /// Only records with this key, as it is printed. All partitions are searched, unless one is named
+    #[arg(long, short, allow_hyphen_values = true)]
+    key: Option<String>,
+    /// Only records with this timestamp or a later one, such as "2027-01-08 09:30" or "2h ago"
+    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
+    from: Option<SystemTime>,
+    /// Only records with an earlier timestamp than this
+    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
+    until: Option<SystemTime>,
     /// Keep waiting for more
     #[arg(long, short)]
     follow: bool,
@@ -51,12 +63,19 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
         Some(partition) => vec![super::partition_tag(stream, partition)?],
         None => stream.tags().collect(),
     };
+    let [from, until] = [args.from, args.until].map(|time| time.map(millis_since_1970));
+    let filter = RecordFilter::new(args.key, from, until).map_err(anyhow::Error::msg)?;
     let infos = client.survey(&tags).await?;
     let mut spec = ReadSpec::new(tags);
     if args.new {
         spec.from = Start::After(after_all(client, &spec.tags).await?);
     } else if let Some(offset) = args.offset.filter(|&it| !is_compacted(&infos[0], it)) {
         spec.tag_starts.insert(infos[0].tag, before_offset(client, &infos[0], offset).await?);
+    } else if let Some(time_ms) =
+        filter.earliest_ms().filter(|_| !stream.cleanup.was_ever_compacted)
+    {
+        spec.tag_starts
+            .extend(try_join_all(infos.iter().map(|it| before_time(client, it, time_ms))).await?);
     }
     if !args.follow && !args.new {
         spec.through = infos.iter().map(last_stamp).max();
@@ -90,16 +109,16 @@ pub async fn run(admin: &Admin, catalog: &Catalog, args: Args, json: bool) -> an
             let start = args.offset.max(starts.get(&slice.tag).copied());
             let first = start.unwrap_or(0).saturating_sub(slice.mark.offset);
             let records = unpacker.records(Batch::parse(&slice.data)?)?;
-            for record in
-                records.skip_while(|it| it.is_ok_and(|it| u64::from(it.index) < first)).take(left)
-            {
+            for record in records.skip_while(|it| it.is_ok_and(|it| u64::from(it.index) < first)) {
                 let record = record?;
+                if left == 0 {
+                    break;
+                } else if !filter.takes(&record, text.as_mut()).await.context(RAW_ADVICE)? {
+                    continue;
+                }
                 let offset = slice.mark.offset + u64::from(record.index);
                 let [key, value] = match &mut text {
-                    Some(text) => text
-                        .of(&record)
-                        .await
-                        .context("--raw prints records without their schemas")?,
+                    Some(text) => text.of(&record).await.context(RAW_ADVICE)?,
                     None => [record.key, record.value].map(|it| it.map(Into::into)),
                 };
                 let mut record = record;
@@ -176,6 +195,20 @@ async fn before_offset(client: &Client, info: &TagInfo, offset: u64) -> anyhow::
         None if offset == end => last_stamp(info),
         _ => bail!("offset {offset} is out of range; `tagline stream describe` shows what is kept"),
     })
+}
+
+/// Where a partition's read starts if no record with an earlier timestamp is wanted.
+async fn before_time(
+    client: &Client,
+    info: &TagInfo,
+    time_ms: u64,
+) -> anyhow::Result<(Tag, Stamp)> {
+    let first = client.seek(info.tag.anchor(), info.tag, Seek::PeakMs(time_ms)).await?;
+    Ok((info.tag, first.map_or(last_stamp(info), |it| it.stamp.previous().min(last_stamp(info)))))
+}
+
+fn millis_since_1970(time: SystemTime) -> i64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as i64
 }
 
 fn print(out: &mut impl Write, record: &Record, separator: Option<char>) -> io::Result<()> {

@@ -1,0 +1,71 @@
+//! Choosing records by their keys and their times, for people who search a stream.
+
+use serde_json::Value;
+use tagline_batch::Record;
+
+use crate::{RecordText, SchemaLookupError};
+
+/// Which records are wanted.
+#[derive(Clone, Debug, Default)]
+pub struct RecordFilter {
+    /// The key as it is shown, and its value if it is a JSON object.
+    key: Option<(String, Option<Value>)>,
+    from_ms: Option<i64>,
+    until_ms: Option<i64>,
+}
+
+impl RecordFilter {
+    /// Those with this key, whose timestamps are at or after `from_ms` and before `until_ms`.
+    pub fn new(
+        key: Option<String>,
+        from_ms: Option<i64>,
+        until_ms: Option<i64>,
+    ) -> Result<Self, &'static str> {
+        if from_ms.zip(until_ms).is_some_and(|(from, until)| until <= from) {
+            return Err("the time to search until must be after the time to search from");
+        }
+        let key = key.map(|key| {
+            let object = serde_json::from_str(&key).ok().filter(Value::is_object);
+            (key, object)
+        });
+        Ok(Self { key, from_ms, until_ms })
+    }
+
+    /// The key that is wanted, if only one is.
+    pub fn key(&self) -> Option<&str> {
+        self.key.as_ref().map(|it| it.0.as_str())
+    }
+
+    /// The earliest timestamp that is wanted, as a [seek](tagline_log::Seek::PeakMs) takes it.
+    pub fn earliest_ms(&self) -> Option<u64> {
+        self.from_ms.and_then(|it| it.try_into().ok())
+    }
+
+    /// Whether a record is wanted. With a `decoder`, a key in Avro or Protobuf is also matched as it is shown.
+    pub async fn takes(
+        &self,
+        record: &Record<'_>,
+        decoder: Option<&mut RecordText>,
+    ) -> Result<bool, SchemaLookupError> {
+        let time = record.timestamp_ms;
+        if self.from_ms.is_some_and(|it| time < it) || self.until_ms.is_some_and(|it| time >= it) {
+            return Ok(false);
+        } else if self.key.is_none() || self.has_key(record.key) {
+            return Ok(true);
+        }
+        // A schema's id is in a header, or else follows one of two magic bytes.
+        let may_have_schema =
+            |key: &[u8]| matches!(key, [0 | 1, ..]) || record.headers().next().is_some();
+        match decoder.filter(|_| record.key.is_some_and(may_have_schema)) {
+            Some(decoder) => Ok(self.has_key(decoder.of(record).await?[0].as_deref())),
+            None => Ok(false),
+        }
+    }
+
+    /// An object is matched by its value, so spaces and the order of fields do not matter.
+    fn has_key(&self, key: Option<&[u8]>) -> bool {
+        let (Some((text, object)), Some(key)) = (&self.key, key) else { return false };
+        let is_it = |object| serde_json::from_slice::<Value>(key).is_ok_and(|it| it == *object);
+        key == text.as_bytes() || object.as_ref().is_some_and(is_it)
+    }
+}
