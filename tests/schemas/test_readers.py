@@ -82,6 +82,9 @@ class Readers(unittest.TestCase):
         self.assertFalse(any(it["value"] and str(it["value"]).startswith('{"click') for it in objects(cluster.run("stream", "read", "clicks", "--raw", "--json"))))
         page = Api(cluster.address)("GET", "/api/records?stream=clicks&partition=0")
         self.assertIn("click_id", json.loads(page["records"][0]["value"]))
+        for n, event in enumerate(events[:6]):
+            (shown,) = Api(cluster.address)("GET", f"/api/find?stream=impressions&key=i{n}")["records"]
+            self.assertEqual(json.loads(shown["value"])["cpc"], event["cpc"])
 
     def test_sql_reads_logical_types_and_the_keys_of_deletions(self) -> None:
         cluster = self.start()
@@ -100,6 +103,21 @@ class Readers(unittest.TestCase):
         rows = objects(cluster.run("sql", "--json", "-e", f"{table} {BATCH} SELECT id, HOUR(placed) AS h, tags, total FROM orders"))
         self.assertEqual(rows, [{"id": 7, "h": 3, "tags": '["a"]', "total": -12.5}])
         self.assertTrue(cluster.run("stream", "read", "orders", "-K", "=").endswith("\n123=\n"))
+        self.assertEqual([it["offset"] for it in objects(cluster.run("stream", "read", "orders", "--key", "123", "--json"))], [0, 2])
+        self.assertEqual([it["offset"] for it in Api(cluster.address)("GET", "/api/find?stream=orders&key=123")["records"]], [0, 2])
+
+    def test_a_lookup_gives_json_whatever_the_format_of_the_result(self) -> None:
+        cluster = self.start()
+        cluster.run("stream", "create", "impressions", "--partitions", "1")
+        write = writer("avro", client(cluster.address), "impressions", IMPRESSION)
+        produce(cluster.address, [("impressions", None, write({"impression_id": "i", "advertiser": "acme", "cpc": 7, "ts": 1}), None)])
+        for table, form in [("avros", "avro-confluent"), ("protos", "protobuf")]:
+            cluster.run("sql", "-e", f"""CREATE TABLE impressions (advertiser STRING, cpc BIGINT);
+                CREATE TABLE {table} (advertiser STRING PRIMARY KEY, cost BIGINT) WITH ('format' = '{form}');
+                INSERT INTO {table} SELECT advertiser, SUM(cpc) FROM impressions GROUP BY advertiser""")
+            cluster.run("stream", "read", table, "--follow", "--limit", "1")
+            found = Api(cluster.address)("GET", f"/api/jobs/{table}/state/{table}/acme")
+            self.assertEqual(json.loads(found["value"]), {"advertiser": "acme", "cost": 7})
 
     def test_the_absence_of_the_ids_around_a_schema_does_not_hide_it(self) -> None:
         cluster = self.start()

@@ -2,7 +2,7 @@
 
 import { card, empty, field, html, route, table } from "./dom.js";
 import { moment, offsets, plural } from "./format.js";
-import { exactText, millis } from "./typed.js";
+import { millis } from "./typed.js";
 
 const TIME_FORM = "2027-01-08 09:30";
 
@@ -65,7 +65,7 @@ function searchForm({ name }, { key, from, until }) {
 /** One request's worth of a search. */
 async function findings(stream, { key, from, until, next }) {
   const [searched, offset] = (next || "0,0").split(",");
-  const wish = { stream: stream.name, searched, offset, ...(key && { key: exactText(key) }) };
+  const wish = { stream: stream.name, searched, offset, ...(key && { key: key.trim() }) };
   let problem;
   for (const [name, typed] of [["from_ms", from], ["until_ms", until]].filter((it) => it[1]?.trim())) {
     wish[name] = millis(typed);

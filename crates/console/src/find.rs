@@ -90,6 +90,8 @@ pub async fn find(
 }
 
 fn likely_first(key: Option<&str>, partitions: u32) -> Vec<u32> {
+    let unquoted = key.and_then(|key| serde_json::from_str::<String>(key).ok());
+    let key = unquoted.as_deref().or(key);
     let likely = key.map(|key| Partitioner::ALL.map(|it| it.partition(key.as_bytes(), partitions)));
     let mut order = Vec::from_iter(0..partitions);
     order.sort_by_key(|it| likely.is_none_or(|likely| !likely.contains(it)));

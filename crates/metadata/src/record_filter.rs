@@ -8,7 +8,7 @@ use crate::{RecordText, SchemaLookupError};
 /// Which records are wanted.
 #[derive(Clone, Debug, Default)]
 pub struct RecordFilter {
-    /// The key as it is shown, and its value if it is a JSON object.
+    /// The key as it is shown, and its value if it is a JSON object or string.
     key: Option<(String, Option<Value>)>,
     from_ms: Option<i64>,
     until_ms: Option<i64>,
@@ -25,8 +25,8 @@ impl RecordFilter {
             return Err("the time to search until must be after the time to search from");
         }
         let key = key.map(|key| {
-            let object = serde_json::from_str(&key).ok().filter(Value::is_object);
-            (key, object)
+            let value = serde_json::from_str::<Value>(&key).ok();
+            (key, value.filter(|it| it.is_object() || it.is_string()))
         });
         Ok(Self { key, from_ms, until_ms })
     }
@@ -62,10 +62,13 @@ impl RecordFilter {
         }
     }
 
-    /// An object is matched by its value, so spaces and the order of fields do not matter.
+    /// An object is matched by its value, so spaces and the order of fields do not matter. Any key may be in quotes.
     fn has_key(&self, key: Option<&[u8]>) -> bool {
-        let (Some((text, object)), Some(key)) = (&self.key, key) else { return false };
-        let is_it = |object| serde_json::from_slice::<Value>(key).is_ok_and(|it| it == *object);
-        key == text.as_bytes() || object.as_ref().is_some_and(is_it)
+        let (Some((text, value)), Some(key)) = (&self.key, key) else { return false };
+        let is_it = |value: &Value| match value.as_str() {
+            Some(unquoted) => key == unquoted.as_bytes(),
+            None => serde_json::from_slice::<Value>(key).is_ok_and(|it| it == *value),
+        };
+        key == text.as_bytes() || value.as_ref().is_some_and(is_it)
     }
 }

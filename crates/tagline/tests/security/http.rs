@@ -48,6 +48,12 @@ fn the_console_shows_only_the_streams_that_its_user_may_read() {
     let records = "/api/records?stream=payroll&partition=0";
     let explain = "/api/explain?stream=payroll&partition=0&offset=0";
     let state = "/api/jobs/billing/state/accounts/acme";
+    let (find, answer) = ("/api/find?stream=payroll", "/api/jobs/billing/impressions?key=i");
+    for path in [find, answer] {
+        assert!(get(path, None).starts_with("HTTP/1.1 401"), "{path}");
+        assert!(get(path, Some("rob")).starts_with("HTTP/1.1 403"), "{path}");
+    }
+    assert!(get(find, Some("root")).contains("secret"));
     for path in ["/api/overview", "/api/streams", "/api/groups", records, explain, state] {
         assert!(get(path, None).starts_with("HTTP/1.1 401"), "{path}");
     }
