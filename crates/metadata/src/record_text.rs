@@ -1,7 +1,8 @@
-//! A stream's records as people are shown them: Avro and Protobuf as JSON, and all else as it is.
+//! A stream's records as people are shown them: Avro, Protobuf and JSON Schema as plain JSON, and all else as it is.
 
 use std::borrow::Cow;
 
+use serde::de::IgnoredAny;
 use tagline_batch::{Record, Unframed};
 use tagline_schema::{RecordReader, Schemas};
 
@@ -50,18 +51,29 @@ impl RecordText {
         let [mut key, mut value] = [record.key, record.value].map(|it| it.map(Cow::Borrowed));
         if let Some(bytes) = record.value {
             let read = |it: &mut _| values.value_as_json(it, bytes, record.headers());
-            match client.read(schemas, read).await? {
-                Ok(Some(json)) => value = Some(json.into()),
+            match (client.read(schemas, read).await?, framed_json(bytes)) {
+                (Ok(Some(json)), _) => value = Some(json.into()),
+                (Ok(None), Some(json)) => value = Some(json.into()),
                 // Its key is unlikely to have a schema, and one binary key in 128 would seem to.
-                Ok(None) | Err(_) => return Ok([key, value]),
+                (Ok(None) | Err(_), _) => return Ok([key, value]),
             }
         }
         if let Some(bytes) = record.key {
             let read = |it: &mut _| keys.key_as_json(it, bytes, record.headers());
             if let Ok(Some(json)) = client.read(schemas, read).await? {
                 key = Some(Unframed::new(&json).whole.to_vec().into());
+            } else if let Some(json) = framed_json(bytes) {
+                key = Some(json.into());
             }
         }
         Ok([key, value])
     }
+}
+
+/// The JSON behind a schema's id, as the serializers for JSON Schema write it. A binary number could pass for
+/// digits behind an id, so a JSON number does not count.
+fn framed_json(bytes: &[u8]) -> Option<&[u8]> {
+    let json = Unframed::new(bytes).whole;
+    let is_framed = bytes.first() == Some(&0) && matches!(json, [b'{' | b'[' | b'"', ..]);
+    (is_framed && serde_json::from_slice::<IgnoredAny>(json).is_ok()).then_some(json)
 }

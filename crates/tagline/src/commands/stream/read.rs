@@ -52,7 +52,7 @@ pub struct Args {
     /// Print each record's key and this character before its value
     #[arg(long, short = 'K', value_name = "CHAR")]
     key_separator: Option<char>,
-    /// Print Avro and Protobuf as they are stored, and not as JSON
+    /// Print Avro, Protobuf and JSON Schema as they are stored, and not as plain JSON
     #[arg(long)]
     raw: bool,
 }
