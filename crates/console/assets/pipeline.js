@@ -24,7 +24,9 @@ export function pipelinePage({ now }) {
     if (at > 0) column.sort((a, b) => pull(a) - pull(b));
     for (const box of column) [box.x, box.y, y] = [at * PITCH, y, y + box.height + GAP];
   });
-  const drawing = svg("svg", { class: "graph pipeline", viewBox: `-2 -2 ${width + 4} ${height + 4}`, width: width + 4 },
+  // It shrinks to fit the page as long as it stays legible, and then scrolls.
+  const shown = Math.min(width, Math.max(document.getElementById("page").clientWidth - 36, 0.7 * width));
+  const drawing = svg("svg", { class: "graph pipeline", viewBox: `-2 -2 ${width + 4} ${height + 4}`, width: shown },
     links.map(([from, to, name]) => edge([from, to, now.rates.get(name)])),
     boxes.map((box) => (box.job ? jobBox(box, now.sinks.includes(box.name)) : stream(box, now.rates.get(box.name)))));
   return card("Pipeline", "streams, and the jobs and sinks that read and write them", html("div", { class: "scroll" }, drawing));

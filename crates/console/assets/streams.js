@@ -56,8 +56,8 @@ function searchForm({ name }, { key, from, until }) {
     html("input", { type: "hidden", name: "stream", value: name }),
     html("input", { type: "hidden", name: "next" }),
     field("Key", "key", key),
-    field("Time from", "from", from, "text", TIME_FORM),
-    field("until", "until", until, "text", TIME_FORM),
+    field("Time from", "from", from, "text", "YYYY-MM-DD HH:MM"),
+    field("until", "until", until, "text", "YYYY-MM-DD HH:MM"),
     html("button", {}, "Find"),
     html("small", {}, "in all partitions; times are UTC"));
 }
