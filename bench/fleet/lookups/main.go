@@ -59,6 +59,7 @@ type answer struct {
 
 // The accounts of the latest charges, so that busy advertisers are asked about most.
 var recent [1 << 12]atomic.Pointer[account]
+var firstCharges = make(chan []byte, 200)
 var charged, stale, failed, misplaced atomic.Int64
 
 func after(text []byte, name string) []byte {
@@ -91,6 +92,10 @@ func readCharges() {
 			a.Unlock()
 			recent[charged.Load()%int64(len(recent))].Store(a)
 			charged.Add(1)
+			select {
+			case firstCharges <- record.Value:
+			default:
+			}
 		})
 	}
 }
@@ -152,6 +157,20 @@ func ask(connection net.Conn, due <-chan time.Time) (answers []answer) {
 	return answers
 }
 
+// explain asks for the impressions of the first charges. It gives the longest wait, and how many answers lacked their click.
+func explain(connection net.Conn) (longest time.Duration, wrong int64) {
+	reader, buffer := bufio.NewReader(connection), make([]byte, 4096)
+	for range len(firstCharges) {
+		charge, start := <-firstCharges, time.Now()
+		fmt.Fprintf(connection, "GET /api/jobs/billing/impressions/%s HTTP/1.1\r\nHost: localhost\r\n\r\n", after(charge, `"impression_id":"`))
+		if !bytes.Contains(readResponse(reader, buffer), after(charge, `"click_id":"`)) {
+			wrong++
+		}
+		longest = max(longest, time.Since(start))
+	}
+	return longest, wrong
+}
+
 // run is an open loop: lookups fall due at their rate, however long earlier ones take.
 func run(connections []net.Conn, rate, seconds int) []answer {
 	due, answers := make(chan time.Time, rate*seconds), make([][]answer, len(connections))
@@ -205,7 +224,8 @@ func main() {
 
 	// An answer may be ahead of the charges that had been read by then.
 	time.Sleep(2 * time.Second)
-	wrong := misplaced.Load()
+	longestExplanation, wrong := explain(connections[0])
+	wrong += misplaced.Load()
 	for _, it := range answers {
 		if it.account == nil {
 			continue
@@ -222,7 +242,7 @@ func main() {
 	}
 	json.NewEncoder(os.Stdout).Encode(map[string]any{
 		"start_ms": start.UnixMilli(), "end_ms": end.UnixMilli(), "per_second": int(float64(len(answers)) / end.Sub(start).Seconds()),
-		"p50_ms": ms(0.5), "p90_ms": ms(0.9), "p99_ms": ms(0.99), "longest_ms": ms(1),
+		"p50_ms": ms(0.5), "p90_ms": ms(0.9), "p99_ms": ms(0.99), "longest_ms": ms(1), "longest_explanation_ms": longestExplanation.Seconds() * 1000,
 		"failed": failed.Load(), "stale": stale.Load(), "wrong": wrong,
 	})
 }
