@@ -42,6 +42,7 @@ pub use broker::Broker;
 pub use farewell::Farewell;
 pub use groups::{GroupLogError, GroupSummary, survey_groups};
 pub use host::Host;
+pub use partitions::first_offset_at;
 pub use producer_ids::FIRST_SOURCE;
 pub use request_times::request_times;
 pub use threads::{Threads, ThreadsGuard};

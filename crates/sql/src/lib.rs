@@ -14,6 +14,7 @@ mod run;
 mod session;
 mod value;
 
+pub use bind::Startup;
 pub use error::SqlError;
 pub use local::{LocalRun, ResultRow, Select};
 pub use parse::is_complete;

@@ -71,6 +71,11 @@ impl Select {
             .collect()
     }
 
+    /// Where it starts in each of those that need not be read whole.
+    pub fn startups(&self) -> BTreeMap<String, crate::Startup> {
+        self.plan.root.startups()
+    }
+
     /// The names of its columns.
     pub fn columns(&self) -> impl Iterator<Item = &str> {
         self.fields.iter().map(|it| it.name.as_str())

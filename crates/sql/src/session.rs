@@ -7,7 +7,7 @@ use sqlparser::tokenizer::Span;
 use tagline_stream::JobSpec;
 use tagline_stream::schema::SchemaTexts;
 
-use crate::bind::{self, Order, Relation, StreamSchema, Tables};
+use crate::bind::{self, Order, Relation, Startup, StreamSchema, Tables};
 use crate::error::{Result, SqlError, refuse};
 use crate::expr::binding_as_format_21;
 use crate::local::Select;
@@ -49,6 +49,8 @@ pub struct Insert {
     pub rejects: String,
     /// The streams that it may write although producers would then be shut out.
     pub taken_over: Vec<String>,
+    /// Where it starts in each stream that need not be read whole, unless it goes on there from another job.
+    pub startups: BTreeMap<String, Startup>,
     /// What its author should be told.
     pub warnings: Vec<String>,
     /// There are none if earlier releases refused the query.
@@ -350,6 +352,7 @@ impl Session {
             standbys,
             rejects: plan.rejects.clone(),
             taken_over: self.taken_over.clone(),
+            startups: plan.root.startups(),
             warnings,
             former_plans,
             version: self.version,

@@ -307,7 +307,9 @@ fn spec(link: &TaskSession<'_>, task: &Task, feed: InputGroup) -> ReadSpec {
     let tag_starts = task.separate_starts(feed);
     ReadSpec {
         from: if tag_starts.is_some() { Start::Earliest } else { Start::After(cursor) },
-        tag_starts: tag_starts.unwrap_or_else(|| task.announcement_starts(feed).collect()),
+        tag_starts: tag_starts.unwrap_or_else(|| {
+            task.announcement_starts(feed).chain(task.late_starts(feed)).collect()
+        }),
         order,
         window_bytes: WINDOW_BYTES,
         may_window_grow: true,

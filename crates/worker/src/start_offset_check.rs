@@ -82,7 +82,10 @@ impl StartOffsetCheck {
         self.starts.into_iter().for_each(|(tag, offset)| task.note_first_offset(tag, offset));
         let is_accepted = |tag| {
             let first = self.slices.iter().find(|slice| slice.tag == tag);
-            first.is_some_and(|it| Some(it.mark.offset) <= task.accepted_losses_end(tag))
+            let unwanted = task
+                .accepted_losses_end(tag)
+                .max(Some(task.start_offset(tag).offset).filter(|&it| it > 0));
+            first.is_some_and(|it| Some(it.mark.offset) <= unwanted)
         };
         let broken = self.broken.into_iter().find(|&tag| !is_accepted(tag));
         broken.map_or(Ok(self.slices), |tag| Err(TaskError::GivenUp(task.name_of(tag))))

@@ -4,6 +4,7 @@ use tagline_schema::BareType;
 
 use super::job::Job;
 use super::source::Source;
+use crate::{START_PARAM, StartOffsets};
 
 /// `input.NAME` is the stream that the job reads where its code has that name.
 pub const INPUT_PARAM: &str = "input.";
@@ -11,6 +12,11 @@ pub const INPUT_PARAM: &str = "input.";
 pub const SCHEMA_PARAM: &str = "schema.";
 
 impl Job {
+    pub(super) fn start_offsets(&mut self, stream: &str) -> StartOffsets {
+        self.param_if_given(&format!("{START_PARAM}{stream}"), StartOffsets::default())
+            .unwrap_or_default()
+    }
+
     /// Gives the source its real stream, and returns that stream's bare type.
     pub(super) fn apply_input_params<T>(&mut self, source: &mut Source<T>) -> Option<BareType> {
         if let Some(other) =

@@ -196,7 +196,8 @@ impl Job {
         self.graph.borrow_mut().source_clocks.push(events.clock.clone());
         let meter = Rc::new(InputMeter::new(self.graph.borrow().promised_grace.clone()));
         let rejects = (self.rejects.clone(), self.graph.borrow().keeps_rejected_contents.clone());
-        let inlet = source.into_inlet(bare_type, clock, meter, events.outlet.clone(), rejects);
+        let mut inlet = source.into_inlet(bare_type, clock, meter, events.outlet.clone(), rejects);
+        inlet.starts = self.start_offsets(&inlet.stream);
         if let Some(Idleness { saved, .. }) = &inlet.idleness {
             let subject = (0, "a table", &*format!("idleness of {}", inlet.stream));
             self.graph.borrow_mut().keep::<(), Quiet>(subject, saved.store(), saved.view());

@@ -264,6 +264,7 @@ impl<T: 'static> Source<T> {
         };
         SourceNode {
             stream,
+            starts: Default::default(),
             meter,
             feed,
             asked_feed: feed,

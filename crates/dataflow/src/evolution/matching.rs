@@ -7,6 +7,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::manifest::{Manifest, OperatorEntry, StoreEntry};
+use crate::START_PARAM;
 use crate::api::INPUT_PARAM;
 use crate::graph::annex::AnnexKind;
 use crate::graph::division::Division;
@@ -109,7 +110,9 @@ impl<'a> Matching<'a> {
     }
 
     fn why_changed(self, old: &OperatorEntry<'_>, new: &OperatorEntry<'_>) -> Option<String> {
-        let mut params = self.old.graph.fixed.iter().filter(|it| !it.0.starts_with(INPUT_PARAM));
+        let is_of_input =
+            |name: &str| name.starts_with(INPUT_PARAM) || name.starts_with(START_PARAM);
+        let mut params = self.old.graph.fixed.iter().filter(|it| !is_of_input(it.0));
         let changed =
             params.find(|&(name, was)| self.new.graph.fixed.get(name).is_some_and(|it| it != was));
         if let Some((name, _)) = changed.filter(|_| old.is_named) {

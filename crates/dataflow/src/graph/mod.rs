@@ -94,6 +94,8 @@ impl InputGroup {
 pub struct SourceNode {
     /// The name of the stream that it reads.
     pub stream: String,
+    /// Where the job starts in its partitions.
+    pub starts: crate::StartOffsets,
     /// What it measures of its records, for the job's status.
     pub meter: Rc<InputMeter>,
     /// The feed through which it is read.

@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 use tagline_log::{ShardId, Stamp, Tag};
 
 use super::Task;
-use super::inputs::{InputPosition, Inputs};
+use super::inputs::{Input, InputPosition, Inputs};
+use crate::StartOffset;
 use crate::graph::InputGroup;
 
 impl Inputs {
@@ -62,8 +63,30 @@ impl Task {
     /// The stamp after which each of a feed's partitions, and each tag of their announcements, goes on from its own position.
     pub fn partition_starts(&self, feed: InputGroup) -> impl Iterator<Item = (Tag, Stamp)> {
         let partitions = self.inputs.partitions().filter(move |&(_, its_feed)| its_feed == feed);
-        let start =
-            |tag| self.inputs.furthest(tag).map_or(Stamp::ZERO, |(it, _)| it.stamp.previous());
+        let start = |tag| match self.inputs.furthest(tag) {
+            Some((reached, _)) => reached.stamp.previous(),
+            None => self.start_offset(tag).unread_through,
+        };
         partitions.map(move |(tag, _)| (tag, start(tag))).chain(self.writers.starts(feed))
+    }
+
+    /// The stamps after which it is to start those of a feed's partitions that it does not read whole, until it has.
+    pub fn late_starts(&self, feed: InputGroup) -> impl Iterator<Item = (Tag, Stamp)> {
+        let partitions = self.inputs.partitions().filter(move |&(_, its_feed)| its_feed == feed);
+        let starts = partitions.map(|(tag, _)| (tag, self.start_offset(tag).unread_through));
+        starts.filter(|&(tag, stamp)| stamp > Stamp::ZERO && self.inputs.furthest(tag).is_none())
+    }
+
+    /// Where its job starts in one of its partitions.
+    pub fn start_offset(&self, partition: Tag) -> StartOffset {
+        self.start_in(partition, self.inputs.roles[&partition].1)
+    }
+
+    /// A table is always read whole.
+    #[inline]
+    pub(super) fn start_in(&self, tag: Tag, input: Input) -> StartOffset {
+        let Input::Source { inlet, .. } = input else { return StartOffset::default() };
+        let source = &self.graph().inlets[inlet];
+        source.frontier.as_ref().map_or(source.starts.of(tag.index()), |_| StartOffset::default())
     }
 }

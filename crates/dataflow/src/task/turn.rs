@@ -192,6 +192,7 @@ impl Task {
             self.note_input_batch(slice);
         }
         let is_for_handover = self.is_for_handover(input, slice);
+        let first_wanted = self.start_in(tag, input).offset;
         let lane = &mut self.lanes[input.lane()];
         lane.wake = Some(Duration::ZERO);
         let step = &mut self.step;
@@ -205,6 +206,10 @@ impl Task {
         match input {
             _ if is_for_handover => {
                 offset += self.receive_for_handover(input, slice, start..end)?
+            }
+            Input::Source { inlet, .. } if start < first_wanted => {
+                offset = mark.end_offset().min(first_wanted);
+                watermark = Some(lane.graph.inlets[inlet].clock.get()).filter(|&it| it > Time::MIN);
             }
             Input::Source { inlet, .. }
                 if !lane.graph.span.contains(mark.logged_ms)

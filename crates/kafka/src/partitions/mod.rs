@@ -20,7 +20,7 @@ pub use cursors::{Cursors, History};
 pub use log_reads::{end_of_epoch, log_start, lost_tail, read_from};
 pub use survivors::{Compacted, SurvivorReads};
 pub use tail_cache::{OffsetStatus, START_LEASE, TailCache};
-pub use time_search::TimeSearch;
+pub use time_search::{TimeSearch, first_offset_at};
 
 /// Far fewer than the log takes in one question.
 const TAGS_PER_QUESTION: usize = 10_000;

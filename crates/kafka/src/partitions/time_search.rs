@@ -31,6 +31,20 @@ pub struct TimeSearch {
     passed: parking_lot::Mutex<BTreeMap<(Tag, i64), SliceMeta>>,
 }
 
+/// The offset of a partition's first record whose timestamp is at least `time_ms`, for a program that is no node.
+pub async fn first_offset_at(
+    client: &Client,
+    info: &TagInfo,
+    time_ms: i64,
+) -> Result<Option<u64>, ResponseError> {
+    let survivor = super::SurvivorReads::default().first_at_or_after(client, info, time_ms).await;
+    let found = match survivor.or(Err(NotLeaderOrFollower))? {
+        None => TimeSearch::default().first_at_or_after(client, info, time_ms).await?,
+        found => found,
+    };
+    Ok(found.map(|(offset, _)| offset))
+}
+
 impl TimeSearch {
     /// The offset and timestamp of the first record whose timestamp is at least `time_ms`.
     pub async fn first_at_or_after(

@@ -16,6 +16,7 @@ mod order;
 mod over;
 mod rank;
 mod select;
+mod startup;
 mod subquery;
 mod table;
 mod unnest;
@@ -28,6 +29,7 @@ use sqlparser::ast::Ident;
 pub(crate) use from_schema::StreamSchema;
 pub(crate) use order::Order;
 pub(crate) use rank::check_limits;
+pub use startup::Startup;
 pub(crate) use table::{fit, stream_of, table};
 pub(crate) use zone::set_zone;
 

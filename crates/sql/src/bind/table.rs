@@ -7,7 +7,7 @@ use tagline_stream::millis;
 use super::expr::Binder;
 use super::from_schema::{self, StreamSchema};
 use super::zone::instant_type;
-use super::{Column, Relation, literal, resolve, time_of};
+use super::{Column, Relation, literal, resolve, startup, time_of};
 use crate::error::{Result, refuse};
 use crate::expr::Expr;
 use crate::parse::{Element, Setting};
@@ -22,12 +22,8 @@ const IDLE_TIMEOUT: &str = "scan.watermark.idle-timeout";
 const FORMATS: &[&str] =
     &["json", "avro-confluent", "protobuf", "debezium-json", "debezium-avro-confluent"];
 /// Flink's options that say what is so anyway, each with the values that do.
-const IMPLIED_OPTIONS: [(&str, &[&str]); 4] = [
-    ("connector", &["kafka", "upsert-kafka"]),
-    ("format", FORMATS),
-    ("value.format", FORMATS),
-    ("scan.startup.mode", &["earliest-offset"]),
-];
+const IMPLIED_OPTIONS: [(&str, &[&str]); 3] =
+    [("connector", &["kafka", "upsert-kafka"]), ("format", FORMATS), ("value.format", FORMATS)];
 
 /// The stream that a table describes, and whether it takes its columns from that stream's schema if there is one.
 pub(crate) fn stream_of<'a>(
@@ -117,6 +113,7 @@ pub(crate) fn table(
         None => columns.iter_mut().filter(|it| it.is_arrival).for_each(|it| it.time = Some((0, 0))),
     }
     set_options(&mut table, options)?;
+    table.startup = startup::startup(options, !table.primary_key.is_empty())?;
     let node = Node {
         operator: Operator::Scan(table.clone()),
         inputs: Vec::new(),
@@ -152,6 +149,7 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
                 let advice = "schemas come from the cluster's own registry, and `tagline stream alter --protobuf` names the message of bare Protobuf";
                 return refuse(*span, format!("'{name}' is not supported: {advice}"));
             }
+            None if startup::is_option(name) => {}
             None if name == "topic" => table.stream.clone_from(value),
             None if name == KEY_FORMAT => {
                 table.key_format = key_format(table, value)
@@ -169,7 +167,7 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
                 return refuse(
                     *span,
                     format!(
-                        "'{name}' is not supported. A table needs no options, and can have 'topic', '{KEY_FORMAT}' and '{IDLE_TIMEOUT}'"
+                        "'{name}' is not supported. A table needs no options, and can have 'topic', 'scan.startup.mode', '{KEY_FORMAT}' and '{IDLE_TIMEOUT}'"
                     ),
                 );
             }

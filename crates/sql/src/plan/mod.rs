@@ -302,4 +302,10 @@ impl Node {
             _ => None,
         })
     }
+
+    /// Where to start in each stream that need not be read whole.
+    pub fn startups(&self) -> std::collections::BTreeMap<String, crate::Startup> {
+        let keyless = self.tables().filter(|it| it.primary_key.is_empty());
+        keyless.map(|it| (it.stream.clone(), it.startup.clone())).collect()
+    }
 }

@@ -35,6 +35,9 @@ pub(crate) struct Table {
     pub format: OutputFormat,
     #[serde(skip)]
     pub key_encoding: OutputFormat,
+    /// A job has the offsets that this comes to as a parameter.
+    #[serde(skip)]
+    pub startup: crate::Startup,
 }
 
 impl Table {

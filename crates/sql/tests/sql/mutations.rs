@@ -46,7 +46,7 @@ fn job_of(parts: &[&str]) -> Result<impl PartialEq + use<>, String> {
     let Some(Action::Insert(insert)) = actions.pop() else { panic!("it is an INSERT") };
     let mut spec = insert.spec;
     spec.params.remove(QUERY_PARAM);
-    Ok((spec.name, spec.tasks, spec.partitions, insert.standbys, spec.params))
+    Ok((spec.name, spec.tasks, spec.partitions, insert.standbys, insert.startups, spec.params))
 }
 
 #[test]

@@ -232,3 +232,33 @@ fn a_damaged_query_over_nested_values_or_earlier_rows_is_refused_or_runs_and_nev
     ];
     assert_damage_is_harmless(table, &queries, &records);
 }
+
+#[test]
+fn options_of_startup_that_would_do_nothing_or_are_incomplete_are_refused() {
+    let cases = [
+        ("'scan.startup.mode' = 'latest'", "can only be 'earliest-offset'"),
+        ("'scan.startup.mode' = 'timestamp'", "needs 'scan.startup.timestamp-millis'"),
+        (
+            "'scan.startup.mode' = 'timestamp', 'scan.startup.timestamp-millis' = '-1'",
+            "whole number",
+        ),
+        ("'scan.startup.timestamp-millis' = '1'", "has no effect"),
+        ("'scan.startup.mode' = 'latest-offset', 'properties.group.id' = 'g'", "has no effect"),
+        (
+            "'properties.group.id' = 'g', 'properties.auto.offset.reset' = 'end'",
+            "'earliest', 'latest' or 'none'",
+        ),
+        (
+            "'scan.startup.mode' = 'specific-offsets', 'scan.startup.specific-offsets' = 'partition:0,offset:1;partition:0,offset:2'",
+            "each partition once",
+        ),
+    ];
+    for (options, reason) in cases {
+        let said = refusal(&format!("CREATE TABLE late (k INT) WITH ({options})"));
+        assert!(said.contains(reason), "{said}");
+    }
+    let keyed = refusal(
+        "CREATE TABLE late (k INT PRIMARY KEY) WITH ('scan.startup.mode' = 'latest-offset')",
+    );
+    assert!(keyed.contains("oldest records"), "{keyed}");
+}

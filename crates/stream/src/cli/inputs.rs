@@ -1,7 +1,7 @@
 //! A job's parameters for its inputs: other names for them, and the types of their bare Protobuf.
 
 use anyhow::bail;
-use tagline_dataflow::{INPUT_PARAM, SCHEMA_PARAM};
+use tagline_dataflow::{INPUT_PARAM, SCHEMA_PARAM, START_PARAM};
 use tagline_metadata::{Catalog, REGISTRY_FORMAT, Release};
 
 use crate::{Definition, Params};
@@ -21,6 +21,7 @@ pub(super) fn pin_bare_types(
     // The last release's workers would fail on these.
     let is_new = |name: &&String| {
         name.starts_with(INPUT_PARAM)
+            || name.starts_with(START_PARAM)
             || (definition.kind() == "sql" && ["schemas", "output-format"].contains(&name.as_str()))
     };
     if let Some(name) = params.keys().find(is_new).filter(|_| catalog.format() < REGISTRY_FORMAT) {

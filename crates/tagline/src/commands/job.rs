@@ -170,7 +170,8 @@ pub fn print_jobs<'a>(jobs: impl IntoIterator<Item = &'a JobStatus>) -> std::io:
             list(job.params.iter().filter_map(|(name, value)| {
                 let is_long =
                     query_of(job).is_some() && [PLAN_PARAM, QUERY_PARAM].contains(&&**name);
-                (!is_long).then(|| format!("{name}={value}"))
+                (!is_long && !name.starts_with(tagline_dataflow::START_PARAM))
+                    .then(|| format!("{name}={value}"))
             })),
         ]
     });

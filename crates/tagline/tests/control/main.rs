@@ -24,6 +24,7 @@ mod retention;
 mod shards;
 mod sql;
 mod stalls;
+mod startups;
 mod stuck_output;
 mod undecodable;
 mod up;

@@ -107,3 +107,22 @@ fn streams_are_created_altered_described_and_deleted() {
     assert_eq!(run("list --json"), "[]\n");
     assert!(complaint("read clicks").contains("no stream named clicks"));
 }
+
+#[test]
+fn a_query_can_start_at_a_groups_offsets() {
+    let cluster = Cluster::start(&[]);
+    stream(&cluster, r#"write clicks {"v":1} {"v":2} {"v":3}"#).unwrap();
+    let select = |reset: &str| {
+        let sql = format!(
+            "CREATE TABLE clicks (v INT) WITH ('properties.group.id' = '{GROUP}', 'properties.auto.offset.reset' = '{reset}');
+             SET 'execution.runtime-mode' = 'batch'; SELECT v FROM clicks"
+        );
+        cluster.cli().run(&["sql", "-e", &sql]).ok()
+    };
+    assert_eq!(
+        [select("none"), select("latest"), select("earliest")],
+        [None, Some("v\n".into()), Some("v\n1\n2\n3\n".into())]
+    );
+    cluster.with_leader(|it| it.commit(&offset_commit(2, String::new())));
+    assert_eq!(select("earliest").unwrap(), "v\n3\n");
+}

@@ -5,11 +5,13 @@ mod replace;
 mod schema_supply;
 mod select;
 mod shell;
+mod startup;
 
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use tagline_dataflow::START_PARAM;
 use tagline_metadata::{Admin, AdminError, Catalog, Edit, Rejection};
 use tagline_monitor::print_to_stderr;
 use tagline_security::ClusterArg;
@@ -144,6 +146,8 @@ impl Executor {
                     insert
                         .taken_over
                         .extend(outputs.filter(|it| catalog.stream(it).is_none()).cloned());
+                    let reads_again = self.jobs.replacing.replace && self.jobs.reprocess;
+                    startup::pin(insert, reads_again, admin.client(), &catalog).await?;
                     let name = insert.spec.name.as_deref().unwrap_or_default();
                     if let Some(mut request) = self.jobs.request(insert, &copy)? {
                         compaction::check_loses_nothing(insert, admin, &catalog, true).await?;
@@ -212,7 +216,7 @@ fn start_args(insert: &Insert, catalog: &Catalog, reprocess: bool) -> anyhow::Re
     );
     // The same query resumes its job however it is written now.
     if catalog.job(name).is_some() {
-        spec.params.remove(QUERY_PARAM);
+        spec.params.retain(|name, _| name != QUERY_PARAM && !name.starts_with(START_PARAM));
     }
     spec.params.insert(PLAN_PARAM.into(), plan_to_run(insert, catalog)?.clone());
     Ok(StartArgs::of(SQL, spec)

@@ -1,4 +1,4 @@
-//! A bare `SELECT`: feeds it its streams from their oldest records, and prints its rows.
+//! A bare `SELECT`: feeds it its streams, and prints its rows.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
@@ -36,12 +36,21 @@ pub(super) async fn run(admin: &Admin, select: &Select, json: bool) -> anyhow::R
         (admin.client(), crate::commands::catalog::to_show(admin, has_streams).await?);
     let streams = streams_of(select, &catalog)?;
     let mut spec = ReadSpec::new(streams.iter().flat_map(|it| it.tags()));
+    let mut wanted = BTreeMap::new();
+    for (name, startup) in select.startups() {
+        let starts = super::startup::resolve(&name, &startup, client, &catalog).await?;
+        wanted.extend(
+            streams.iter().filter(|it| it.name == name).flat_map(|it| it.tags()).zip(starts.0),
+        );
+    }
+    spec.tag_starts.extend(wanted.iter().map(|(&tag, it)| (tag, it.unread_through)));
     let infos = client.survey(&spec.tags).await?;
     refuse_losses(&streams, &infos)?;
     let start = infos.iter().map(last_stamp).max();
     spec.through = start.filter(|_| select.is_batch);
     // A slice stays whole when only its first records are deleted.
-    let starts = BTreeMap::from_iter(infos.iter().map(|it| (it.tag, it.expired_below)));
+    let first = |it: &TagInfo| it.expired_below.max(wanted.get(&it.tag).map_or(0, |it| it.offset));
+    let starts = BTreeMap::from_iter(infos.iter().map(|it| (it.tag, first(it))));
 
     let written = streams.iter().filter(|it| it.was_ever_an_output());
     if !select.is_batch && catalog.format() >= ANNOUNCEMENT_FORMAT {
