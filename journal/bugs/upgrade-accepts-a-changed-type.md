@@ -35,4 +35,6 @@ program lists, so both would make the same calls. And its workers read the state
 The evidence must therefore be left by the old program, when it writes. The cheapest form that we see is for the read-back of each value to hash the calls of a hand-written visitor, and to keep one value for each new hash, in a store of the task's.
 A program that restores the task decodes those first, and stops if a hash differs. That needs a new store in every job's shape, a rule for rescales, and the same for shuffled events. It has not been built.
 
+The manifest of a [replacement](../replacing-a-job.md) does not help. Its types come from the same probe, so a replacement misses the same changes.
+
 A program built with `panic = "abort"` still ends if a type panics.

@@ -1,5 +1,7 @@
 //! The `tagline` program: every kind of process in a cluster, and the tools to work with one.
 
+#[cfg(test)]
+mod advice;
 mod allocator;
 mod commands;
 mod output;

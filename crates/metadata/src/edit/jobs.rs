@@ -262,7 +262,7 @@ fn check_resumable(job: &Job, plan: &Plan) -> Result<(), String> {
     }
     if job.plan != comparable {
         return Err(format!(
-            "it exists in another shape, of {} tasks; leave out --tasks and --partitions to resume it, \
+            "it exists in another shape, of {} tasks; leave out the numbers of tasks and partitions to resume it, \
              and give it other tasks with `tagline job rescale {}`",
             job.plan.tasks.len(),
             plan.name
