@@ -26,6 +26,7 @@ Rust jobs name their state. SQL numbers its operators, so a new stage renumbers 
 
 - **Filters are no part of that.** A changed `WHERE` is the commonest change, and a sum that went on under the new filter is what its user wants.
 - **Operators that pass retractions are one.** If a filter between them changed, a retraction would be dropped although its row had passed, or the reverse.
+- **An earlier release's plan counts with its former functions,** even after its [conversion](sql-plans-of-earlier-releases.md). Nothing records that a conversion has ended, and a row that it has not reached would be retracted by the wrong function.
 - **A join's copy of a table is rebuilt** by reading the table again. That is no loss if the table is compacted.
 
 The comparison is between two graphs that are built in one program, so nothing about it is stored, and its hash may change in any release. That is also why jobs from 0.5.0 need no record.
@@ -35,5 +36,6 @@ The manifest (`dataflow/src/evolution/manifest.rs`) holds only what this compari
 
 `simulate replace` replaces a job again and again under load and faults, by editions that add and remove stages, change their tasks, and sign their amounts. It checks that each payment counts once, and that each partition changes edition at one cut.
 `tests/sql/replacing.rs` and `tests/jobs/replacing.rs` cover windows, timers, sorters, tables and chains.
+The case `old-jobs-are-replaced-amid-faults` replaces jobs of release 0.5.0 on real processes, through kills, a frozen worker and a restore.
 
 **A wrong guess.** A new task was ready once it had caught up with its parents. The tasks of an added stage have none, so they never were, and 25 of the first 40 seeds hung.

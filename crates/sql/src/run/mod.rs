@@ -117,13 +117,12 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input)> {
     let roots = Rc::new(roots);
     let scans = Scans::new(job, roots.each_ref(), &switch, can_end, reads_schemas);
     let needs = Needs { is_on_time: false, eras: correction.is_some_and(|it| it.rewrites_upserts) };
-    // The state of a job that is converted is as the corrected plan would have made it.
-    let current = usize::from(!matches!(switch, Switch::Off));
-    let mut builder = Builder { scans, rejects, switch, current, choices: Choices::default() };
+    let mut builder = Builder { scans, rejects, switch, choices: Choices::default() };
     let result = builder.input(roots.each_ref(), needs, plan.upsert_key());
     let plan = Rc::new(plan);
     let (shared, choices) = (plan.clone(), builder.choices);
-    job.identify_operators(move || identity::operators(&shared, &roots[current], &choices));
+    // Nobody can tell whether a conversion has ended, so state counts as made by the former functions.
+    job.identify_operators(move || identity::operators(&shared, &roots[0], &choices));
     Some((plan, result))
 }
 
@@ -150,8 +149,6 @@ struct Builder {
     scans: Scans,
     rejects: Rejects,
     switch: Switch,
-    /// Which of each two nodes says what the job's state means.
-    current: usize,
     choices: Choices,
 }
 
@@ -160,7 +157,7 @@ impl Builder {
     fn input(&mut self, nodes: [&Node; 2], mut needs: Needs, upsert: Option<UpsertKey>) -> Input {
         let (calculation, nodes) = Calculation::ending_in(nodes, &self.switch);
         needs.eras |= calculation.has_former_functions();
-        let (flow, node) = (self.flow(nodes, needs, upsert), nodes[self.current]);
+        let (flow, node) = (self.flow(nodes, needs, upsert), nodes[0]);
         // A node names its state after those of its inputs have been named.
         let name = self
             .scans
@@ -195,7 +192,7 @@ impl Builder {
         let splitter =
             parts.map_or(KeySplitter::new(node.keys), |it| KeySplitter::like_records(it));
         if splitter.writes_keys() {
-            self.choices.record_keys = Some((nodes[self.current], format!("{parts:?}")));
+            self.choices.record_keys = Some((nodes[0], format!("{parts:?}")));
         }
         let mut input = |at: usize| {
             let needs =

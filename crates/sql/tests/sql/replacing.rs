@@ -256,3 +256,41 @@ fn a_job_whose_keys_have_a_fault_of_its_release_is_mended_by_reading_its_input_a
     records.extend(job.take_records("r"));
     assert_eq!(contents(records), [r#"{"x":1,"y":1}"#, r#"{"x":2,"y":2}"#]);
 }
+
+#[test]
+fn rows_that_may_not_have_been_converted_yet_are_not_kept() {
+    let sql = r"CREATE TABLE items (id INT PRIMARY KEY, s STRING); CREATE TABLE r (x INT PRIMARY KEY, y BIGINT);
+        INSERT INTO r SELECT 0, SUM(COALESCE(CAST(REGEXP_EXTRACT(s, '(\d+)$', 1) AS INT), 0)) FROM items GROUP BY id / 10000";
+    let mut job = Rehearsal::in_format(21, &[], SQL, &old_spec(sql, "2.")).unwrap();
+    (0..3000).for_each(|id| job.send("items", &id.to_string(), &json!({"id": id, "s": "2\n"})));
+    let mut records = job.take_records("r");
+    job.raise_format();
+    let replaced =
+        job.replace_with(SQL, &ReplacementSpec { job: spec(sql), reprocesses: false }).unwrap();
+    assert!(
+        replaced.changes.iter().any(|it| it.contains("reads items again")),
+        "{:?}",
+        replaced.changes
+    );
+    job.send("items", "7", &json!({"id": 7, "s": "3"}));
+    records.extend(job.take_records("r"));
+    assert_eq!(contents(records), [r#"{"x":0,"y":6001}"#]);
+}
+
+#[test]
+fn groups_that_only_a_former_function_follows_are_kept() {
+    let sql = r"CREATE TABLE log (k INT, s STRING); CREATE TABLE r (x INT PRIMARY KEY, y BIGINT);
+        INSERT INTO r SELECT k, COUNT(*) + COALESCE(CAST(REGEXP_EXTRACT(MAX(s), '(\d+)$', 1) AS INT), 0) FROM log GROUP BY k";
+    let mut job = Rehearsal::in_format(21, &[], SQL, &old_spec(sql, "2.")).unwrap();
+    job.send("log", "", &json!({"k": 1, "s": "20\n"}));
+    job.raise_format();
+    let mut records = job.take_records("r");
+    let replaced =
+        job.replace_with(SQL, &ReplacementSpec { job: spec(sql), reprocesses: false }).unwrap();
+    assert_eq!(replaced.losses, [""; 0]);
+    job.run();
+    job.crash();
+    job.send("log", "", &json!({"k": 1, "s": "1"}));
+    records.extend(job.take_records("r"));
+    assert_eq!(contents(records), [r#"{"x":1,"y":22}"#]);
+}
