@@ -20,7 +20,8 @@ const AUDIENCES: &[(&str, &str, &[&str])] = &[
     ("metadata/src/edit/", "", &["job start", "sql"]),
     ("metadata/src/status/halts.rs", "", &["shard"]),
     ("migrate/", "", &["migrate"]),
-    ("security/", "", &["node"]),
+    ("security/", "--insecure", &["node"]),
+    ("security/", "", &["status"]),
     ("state/", "", &["worker"]),
     ("store/", "", &["node"]),
     ("stream/src/cli/disk_check.rs", "", &["job upgrade"]),
@@ -36,6 +37,8 @@ const AUDIENCES: &[(&str, &str, &[&str])] = &[
     ("tagline/src/commands/certs.rs", "", &["node"]),
     ("tagline/src/commands/init.rs", "", &["node"]),
     ("tagline/src/commands/restore/", "--create", &["node"]),
+    ("tagline/src/commands/restore/", "--cluster-id", &["node"]),
+    ("tagline/src/commands/restore/", "--tls DIR", &["node"]),
     ("worker/", "", &["worker"]),
 ];
 
@@ -73,7 +76,8 @@ fn check(root: &Command, path: &str, message: &str) -> Result<(), String> {
         let line = part.strip_prefix("tagline ").unwrap_or(part);
         let is_known = line.split_once(' ').is_some_and(|it| root.find_subcommand(it.0).is_some());
         let has_program = line != part;
-        if !(if number % 2 == 1 { has_program || is_known } else { has_program && is_known }) {
+        let is_whole_line = has_program && is_known && line.contains(['-', '{']);
+        if !(if number % 2 == 1 { has_program || is_known } else { is_whole_line }) {
             loose.extend(options(part));
             continue;
         }

@@ -28,8 +28,7 @@ impl Command {
             Self::JobUpgrade => "give that output another name",
             Self::SinkCreate(_) => "give --rejects a stream of its own",
             Self::Sql => {
-                "insert into another table, or SET 'pipeline.name' if that stream is for rejects. To take that \
-                 job's place, give this one its name, and pass --replace"
+                "insert into another table, or SET 'pipeline.name' if that stream is for rejects"
             }
         }
     }
@@ -70,8 +69,14 @@ impl OutputClaim<'_> {
             if let Some(owner) = stream.owner.and_then(|id| catalog.jobs.get(&id)) {
                 let owner = &owner.plan.name;
                 if owner != job {
+                    let replacing = match command {
+                        Command::Sql => {
+                            ". To take that job's place, give this one its name, and pass --replace"
+                        }
+                        _ => "",
+                    };
                     bail!(
-                        "the {kind} cannot {verb}: stream {name} is written by job {owner}; {advice}"
+                        "the {kind} cannot {verb}: stream {name} is written by job {owner}; {advice}{replacing}"
                     );
                 }
             } else if !self.taken_over.contains(name)

@@ -227,10 +227,14 @@ fn a_job_takes_a_stream_from_its_producers_only_if_it_is_told_to() {
     sql("SET 'take-over' = 'e, a'; INSERT INTO a SELECT n FROM d").unwrap();
 
     let said = refusal("SET 'pipeline.name' = 'other'; INSERT INTO c SELECT n FROM d");
-    assert!(said.contains("written by job c") && !said.contains("--"), "{said}");
+    let advises_only =
+        |said: &str, option| said.trim_end().ends_with(option) && said.matches("--").count() == 1;
+    assert!(said.contains("written by job c") && advises_only(&said, "--replace"), "{said}");
     run("job remove c").unwrap();
     let said = refusal("INSERT INTO c SELECT n FROM d");
-    assert!(said.contains("removed job c") && !said.contains("--"), "{said}");
+    assert!(said.contains("removed job c") && advises_only(&said, "--reprocess"), "{said}");
+    let again = "CREATE TABLE c (n INT); CREATE TABLE d (n INT); INSERT INTO c SELECT n FROM d";
+    cluster.cli().run(&["sql", "-e", again, "--reprocess"]).unwrap();
 
     run("stream create charges --partitions 1").unwrap();
     run("stream write charges {}").unwrap();
