@@ -80,6 +80,7 @@ impl Replacement {
         let draft = Job { plan: plan.clone(), lineage: Default::default(), ..job.clone() };
         let new = PlannedJob::new(draft.into()).or_else(refuse)?;
         check_forwarding(matching, [&old, &new])?;
+        check_returned_rejects(&graphs, [&old, &new])?;
         matching.judge_places(&mut verdicts, [&old, &new]);
 
         let reread = reread_tables(matching, &mut verdicts);
@@ -140,6 +141,20 @@ fn check_forwarding(matching: Matching<'_>, jobs: [&PlannedJob; 2]) -> Result<()
     refuse(
         "events may be on their way to their keys' own partitions, so the new job must keep the calls of \
          partitioned_by with their order, partitioner and types",
+    )
+}
+
+/// The same goes for the rejects that later stages have sent back.
+fn check_returned_rejects(graphs: &[Graph; 2], jobs: [&PlannedJob; 2]) -> Result<(), PlanError> {
+    let [was, would_be] = [0, 1].map(|at| {
+        let tag = graphs[at].returned_rejects.as_ref().and(jobs[at].job.returned_rejects());
+        tag.map(|it| it.anchor())
+    });
+    if was.is_none() || was == would_be {
+        return Ok(());
+    }
+    refuse(
+        "rejects may be on their way back from a later stage, so the new job must keep a call of `reject`, and its first input",
     )
 }
 
