@@ -41,4 +41,4 @@ Eight network namespaces ran billing at 5,000 events/s, on one machine that othe
 
 ## What is left
 
-A link that is slow but loses no packets is not noticed. Nor are short waits for a core, however many. A task without a standby stays on the slow machine until another has loaded its state.
+A slow link [has since been given a measure of its own](slow-links.md). Short waits for a core are not noticed, however many. A task without a standby stays on the slow machine until another has loaded its state.

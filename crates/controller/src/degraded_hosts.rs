@@ -25,7 +25,9 @@ impl DegradedHosts {
     /// Says whether tasks should be placed again.
     pub fn handle_beat(&mut self, now: Duration, beat: &NodeHeartbeat) -> bool {
         let grace = match beat.symptom {
-            Some(Symptom::LossyLinks | Symptom::StarvedOfCpu) => Duration::ZERO,
+            Some(Symptom::LossyLinks | Symptom::SlowLinks(_) | Symptom::StarvedOfCpu) => {
+                Duration::ZERO
+            }
             Some(Symptom::SlowDisk) => SLOW_DISK_GRACE,
             // Workers talk to no Kafka client.
             Some(Symptom::UnreachableByClients) | None => {

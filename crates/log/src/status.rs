@@ -63,6 +63,10 @@ pub enum Symptom {
     /// several times as long as theirs.
     #[error("it gets too little CPU time")]
     StarvedOfCpu,
+    /// Most of its links have several times their round trip. This was its own, in milliseconds, when that was found.
+    #[error("its network is slow, with round trips of {0} ms")]
+    #[serde(with = "crate::VariantSince::<22>")]
+    SlowLinks(u16),
 }
 
 /// One replica of a shard.

@@ -102,6 +102,14 @@ fn unrest(status: &Status) -> Vec<String> {
     reasons.retain(|reason| !reason.starts_with(crate::status::drains::SUBJECT));
     // Restarts are the cure for this one.
     reasons.retain(|reason| !reason.starts_with(crate::status::certificates::SUBJECT));
+    // A node at a distant site avoids leading for good.
+    let mut far_nodes = Vec::new();
+    for node in &status.nodes {
+        if let Some(symptom @ tagline_log::Symptom::SlowLinks(_)) = node.symptom {
+            reasons.retain(|reason| *reason != crate::status::symptom_warning(node.id, symptom));
+            far_nodes.push(node.id);
+        }
+    }
     reasons.extend(status.controller.is_none().then(|| "there is no controller".into()));
     for node in status.nodes.iter().filter(|it| !it.up && !it.draining) {
         reasons.push(format!(
@@ -115,7 +123,8 @@ fn unrest(status: &Status) -> Vec<String> {
             reasons.push(format!("node {node} is not in sync in shard {}", shard.id));
         } else if shard.replicas.len() != shard.wanted.len() {
             reasons.push(format!("shard {} is moving", shard.id));
-        } else if shard.leader != shard.wanted.first().copied() {
+        } else if shard.leader != shard.wanted.iter().copied().find(|it| !far_nodes.contains(&it.0))
+        {
             reasons.push(format!("shard {} is not yet led by its preferred node", shard.id));
         }
     }

@@ -284,6 +284,7 @@ impl Context {
             space,
             vitals,
             losses,
+            lag_ms: self.health.round_trips.told(to),
             topology_version,
             recoveries,
             raised_format,

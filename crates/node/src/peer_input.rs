@@ -38,6 +38,10 @@ impl Node {
         let (space, vitals, heard_tick) = (envelope.space, envelope.vitals, cx.ticks);
         let peer = Peer { epoch_ns, space, vitals, untold_losses, heard_tick, told_topology_tick };
         cx.peers.insert(from, peer);
+        if cx.topology.format() >= 22 {
+            let lag_ms = (cx.now.wall_ns as i64).wrapping_sub(envelope.wall_ns as i64) / 1_000_000;
+            cx.health.round_trips.handle_message(from, lag_ms, envelope.lag_ms);
+        }
         if envelope.losses > 0 {
             cx.health.packet_loss.count(from, 0, envelope.losses.into());
         }

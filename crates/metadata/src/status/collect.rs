@@ -205,6 +205,7 @@ impl NodeReplies {
             room_bytes: self.nodes.get(id).map_or(0, |it| it.room_bytes),
             written_bytes: self.nodes.get(id).map_or(0, |it| it.written_bytes),
             disk_full: self.nodes.get(id).is_some_and(|it| it.disk_full),
+            symptom: self.nodes.get(id).and_then(|it| it.symptom),
         });
         let workers = self.catalog.workers.iter().map(|(id, worker)| NodeStatus {
             id: id.0,
@@ -222,6 +223,7 @@ impl NodeReplies {
             room_bytes: 0,
             written_bytes: 0,
             disk_full: false,
+            symptom: None,
         });
         nodes.chain(workers).collect()
     }
@@ -362,9 +364,7 @@ impl NodeReplies {
         }
         for (id, node) in &self.nodes {
             warnings.extend(super::disks::warning(node));
-            warnings.extend(node.symptom.map(|symptom| {
-                format!("node {id} avoids leading, because {symptom}: check its machine")
-            }));
+            warnings.extend(node.symptom.map(|symptom| super::symptom_warning(id.0, symptom)));
         }
         for job in self.catalog.jobs.values().filter(|job| job.running) {
             let (name, code) = (&job.plan.name, &job.plan.release.code);

@@ -59,6 +59,10 @@ pub enum Role {
     Worker,
 }
 
+pub(crate) fn symptom_warning(node: u32, symptom: tagline_log::Symptom) -> String {
+    format!("node {node} avoids leading, because {symptom}: check its machine")
+}
+
 /// One process.
 #[derive(Clone, Debug, Serialize)]
 pub struct NodeStatus {
@@ -92,6 +96,9 @@ pub struct NodeStatus {
     pub written_bytes: u64,
     /// Whether a log node refuses producers for lack of disk space.
     pub disk_full: bool,
+    /// Why a log node avoids leading, if it does. The warnings say the same.
+    #[serde(skip)]
+    pub symptom: Option<tagline_log::Symptom>,
 }
 
 /// One shard.

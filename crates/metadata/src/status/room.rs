@@ -227,6 +227,7 @@ mod tests {
             room_bytes,
             written_bytes: 0,
             disk_full: room_bytes == 0,
+            symptom: None,
         }
     }
 

@@ -6,7 +6,8 @@
 //! Only a minority can be spared, so one that has recovered makes way for a peer that is worse now.
 //! A node that is very busy is not found sick for its syncs or its packets. It is if its host withholds
 //! CPU time, and its commits are far slower than its peers'.
-//! So is one that is [often kept from running](tagline_log::pauses), for whatever reason.
+//! So is one that is [often kept from running](tagline_log::pauses), for whatever reason, and one
+//! whose messages take far longer there and back.
 //! A node whose disk hangs is of no use as a leader, so it gives way whoever else is sick.
 //!
 //! A node can also look well and still stall whenever it leads. So one that loses a lead against its
@@ -19,6 +20,7 @@ mod commit_time;
 mod load;
 mod packet_loss;
 mod pauses;
+mod round_trips;
 mod sync_time;
 
 #[cfg(test)]
@@ -33,6 +35,7 @@ use self::commit_time::CommitTime;
 use self::load::Load;
 use self::packet_loss::{LOSSY_PER_MILLE, PacketLoss};
 use self::pauses::Pauses;
+use self::round_trips::{RoundTrips, SLOW_ROUND_TRIP_MS};
 use self::sync_time::SyncTime;
 
 /// A node takes its vitals, and judges them, this often.
@@ -56,11 +59,18 @@ const CPU_BOUND_SLOW_SYNC_MS: u16 = 100;
 const SLOW_COMMIT_MS: u16 = 100;
 /// The host is blamed for them if it withholds this much of the CPU time that the machine asks for.
 const STARVED_PERCENT: u16 = 10;
+/// It is blamed for slow syncs also among starved peers, if it withholds so much more than theirs do.
+const MORE_STARVED_PERCENT: u16 = 15;
+/// Where hosts are that busy, any machine has slow spells. So the absence grows only for so many setbacks.
+const MOST_STARVED_SETBACKS: usize = 3;
 /// They must have been slow for so many periods, because a burst or a takeover slows them too.
 const STARVED_PERIODS: u8 = 15;
 /// A node that leads nothing cannot tell whether it would still be slow, and finding out delays
 /// everybody's events for seconds. So it waits this long for each setback in a row.
 const STARVED_PENALTY_TICKS: u64 = 12_000;
+/// Links must have been slow for so many periods. A very busy node's queues may be of a burst, so it waits longer.
+const SLOW_LINK_PERIODS: u8 = 8;
+const BUSY_SLOW_LINK_PERIODS: u8 = 60;
 /// Readers who have waited out so many whole periods would be far better served by a peer.
 const CRAWLING_PERIODS: u32 = 15;
 /// A read that has been the oldest for so many periods is taken to hang.
@@ -118,6 +128,18 @@ pub(crate) struct HealthReport {
     /// Its [`PauseMeter`](tagline_log::pauses::PauseMeter)'s reading.
     #[serde(with = "tagline_log::FieldSince::<22>")]
     pub paused_ms: u16,
+    /// Of the better half of its links.
+    #[serde(with = "tagline_log::FieldSince::<22>")]
+    round_trip_ms: u16,
+}
+
+/// For how long a node stays sick after its symptom was last seen.
+enum Penalty {
+    /// For a fault that shows whether or not the node leads.
+    Brief,
+    /// An [`absence`] that grows for at most so many setbacks.
+    Absence(usize),
+    Starved,
 }
 
 #[derive(Default)]
@@ -127,10 +149,13 @@ pub(crate) struct Health {
     pub commit_time: CommitTime,
     pub load: Load,
     pub pauses: Pauses,
+    pub round_trips: RoundTrips,
     pub clients: ClientContact,
     pub vitals: HealthReport,
     /// The peer whose link loses packets, while it is not known which end is to blame.
     pub suspect: Option<NodeId>,
+    /// The same for a link that is slow.
+    pub slow_suspect: Option<NodeId>,
     last_sync_ms: u16,
     /// The oldest read that has not ended, and for how many periods it has been that.
     oldest_read: Option<(StoreReadId, u32)>,
@@ -138,6 +163,8 @@ pub(crate) struct Health {
     waited_periods: u32,
     /// Each period in which it seems starved adds one, and any other takes one off.
     starved_periods: u8,
+    /// For how many periods in a row its links have been far slower than its peers'.
+    slow_link_periods: u8,
     /// One for each kind of symptom.
     scores: [u8; 4],
     /// For how many periods in a row the node has shown no symptom while its peers were far worse.
@@ -255,7 +282,7 @@ impl Health {
                 Symptom::LossyLinks => can_be_spared && are_peers_sound,
                 Symptom::UnreachableByClients => true,
                 // Whoever takes over gets busier, so there must be no chain of handovers.
-                Symptom::StarvedOfCpu => {
+                Symptom::StarvedOfCpu | Symptom::SlowLinks(_) => {
                     !is_hung && peers.iter().all(|peer| peer.fitness != Fitness::Sick)
                 }
             };
@@ -268,15 +295,53 @@ impl Health {
             && (is_better(SLOW_SYNC_MS, |node| node.sync_ms)
                 || is_better(LOSSY_PER_MILLE, |node| node.loss_per_mille));
         self.better_periods = if is_better { self.better_periods.saturating_add(1) } else { 0 };
-        let is_paused = self.is_paused(peers);
-        self.conclude(tick, is_paused.then_some(Symptom::StarvedOfCpu).or(found), is_paused);
+        let slow_links = self.slow_links(peers, sync_ms.is_some());
+        let (found, penalty) = match found.or(slow_links) {
+            _ if self.is_paused(peers) => {
+                (Some(Symptom::StarvedOfCpu), Penalty::Absence(usize::MAX))
+            }
+            Some(Symptom::SlowDisk) if self.is_host_to_blame(peers) => {
+                (Some(Symptom::StarvedOfCpu), Penalty::Absence(MOST_STARVED_SETBACKS))
+            }
+            found @ Some(Symptom::StarvedOfCpu) => (found, Penalty::Starved),
+            found @ Some(Symptom::SlowLinks(_)) => (found, Penalty::Absence(usize::MAX)),
+            found => (found, Penalty::Brief),
+        };
+        self.conclude(tick, found, penalty);
+    }
+
+    /// Whether its syncs seem slow because the threads that make them wait for the host. They then seem
+    /// well as soon as it leads nothing, and its tasks are as slow as its commits.
+    fn is_host_to_blame(&self, peers: &[HealthReport]) -> bool {
+        let usual_percent = median(peers, |peer| peer.withheld_cpu_percent);
+        self.vitals.withheld_cpu_percent >= usual_percent.saturating_add(MORE_STARVED_PERCENT)
+            && !self.vitals.is_cpu_bound
+            && !self.is_disk_hung()
+            && (self.symptom == Some(Symptom::StarvedOfCpu) || can_take_over(peers))
+    }
+
+    /// The symptom, if its links have long been far slower than its peers', and nothing else explains that.
+    fn slow_links(&mut self, peers: &[HealthReport], is_in_use: bool) -> Option<Symptom> {
+        let reading = self.round_trips.end_period();
+        self.vitals.round_trip_ms = reading.round_trip_ms;
+        self.slow_suspect = reading.suspect.filter(|_| is_in_use);
+        let known = self.symptom.filter(|it| matches!(it, Symptom::SlowLinks(_)));
+        let usual_ms = median(peers, |peer| peer.round_trip_ms);
+        let is_slow = (reading.is_own || known.is_some())
+            && is_far_worse(reading.round_trip_ms, usual_ms, SLOW_ROUND_TRIP_MS);
+        self.slow_link_periods = if is_slow { self.slow_link_periods.saturating_add(1) } else { 0 };
+        if self.is_sick() {
+            return known.filter(|_| is_slow);
+        }
+        let periods = if self.load.is_busy() { BUSY_SLOW_LINK_PERIODS } else { SLOW_LINK_PERIODS };
+        (self.slow_link_periods >= periods && can_take_over(peers))
+            .then_some(Symptom::SlowLinks(reading.round_trip_ms))
     }
 
     /// Whether it is kept from running far more than its peers, and they can take over.
     fn is_paused(&self, peers: &[HealthReport]) -> bool {
-        let sick = peers.iter().filter(|peer| peer.fitness == Fitness::Sick).count();
         is_slow_alone(self.vitals.paused_ms, peers.iter().map(|peer| peer.paused_ms))
-            && can_spare_another(sick, peers.len() + 1)
+            && can_take_over(peers)
             && !self.is_disk_hung()
     }
 
@@ -303,16 +368,22 @@ impl Health {
         self.extend_penalty(tick, 0);
     }
 
-    fn conclude(&mut self, tick: u64, found: Option<Symptom>, is_paused: bool) {
+    fn conclude(&mut self, tick: u64, found: Option<Symptom>, penalty: Penalty) {
         if let Some(symptom) = found {
-            if self.symptom.replace(symptom).is_none() {
+            // A starved node's syncs stay slow by turns, and the host's share varies.
+            let is_known = symptom == Symptom::SlowDisk
+                && self.symptom == Some(Symptom::StarvedOfCpu)
+                && !self.is_disk_hung();
+            if !is_known && self.symptom.replace(symptom).is_none() {
                 tracing::warn!(%symptom, "this node is sick, and hands over what it leads");
                 self.note_setback(tick);
             }
-            let least_ticks = match symptom {
-                _ if is_paused => absence(self.setbacks as u32).div_duration_f64(TICK) as u64,
-                Symptom::StarvedOfCpu => STARVED_PENALTY_TICKS * self.setbacks as u64,
-                _ => PENALTY_TICKS[1],
+            let least_ticks = match penalty {
+                Penalty::Brief => PENALTY_TICKS[1],
+                Penalty::Absence(most) => {
+                    absence(self.setbacks.min(most) as u32).div_duration_f64(TICK) as u64
+                }
+                Penalty::Starved => STARVED_PENALTY_TICKS * self.setbacks as u64,
             };
             self.extend_penalty(tick, least_ticks);
         } else if (tick >= self.penalty_until_tick || self.better_periods >= SICK_SCORE)
@@ -342,6 +413,12 @@ impl Health {
         let ticks = PENALTY_TICKS[self.setbacks.saturating_sub(1)].max(least_ticks);
         self.penalty_until_tick = self.penalty_until_tick.max(tick + ticks);
     }
+}
+
+/// Whether few enough of them are sick for the rest to take one more node's work.
+fn can_take_over(peers: &[HealthReport]) -> bool {
+    let sick = peers.iter().filter(|peer| peer.fitness == Fitness::Sick).count();
+    can_spare_another(sick, peers.len() + 1)
 }
 
 fn is_far_worse(vital: u16, usual: u16, floor: u16) -> bool {

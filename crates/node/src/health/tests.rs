@@ -54,7 +54,7 @@ fn a_node_that_has_recovered_makes_way_for_a_peer_that_is_worse_now_but_stays_on
     let well = HealthReport::default();
     let fitness_beside = |peer: HealthReport| {
         let mut health = Health::default();
-        health.conclude(0, Some(Symptom::SlowDisk), false);
+        health.conclude(0, Some(Symptom::SlowDisk), Penalty::Brief);
         (1..=10).for_each(|period| health.end_period(period * PERIOD_TICKS, &[well, peer]));
         health.vitals.fitness
     };
@@ -117,4 +117,24 @@ fn a_leader_that_fills_its_small_machine_is_sick_only_if_its_syncs_are_very_slow
     };
     let slow = Some(Symptom::SlowDisk);
     assert_eq!([symptom(false, 20), symptom(true, 20), symptom(true, 150)], [slow, None, slow]);
+}
+
+#[test]
+fn slow_syncs_are_put_down_to_the_host_if_it_withholds_more_than_others_and_then_cost_more_time() {
+    let verdict = |withheld_cpu_percent| {
+        let (mut health, peer) = (
+            Health::default(),
+            HealthReport { withheld_cpu_percent: 35, ..HealthReport::default() },
+        );
+        health.vitals.withheld_cpu_percent = withheld_cpu_percent;
+        for period in 1..=10 {
+            let (start, written) = (Duration::from_secs(period), WriteSeq::MAX);
+            health.sync_time.observe(start, written, WriteSeq::default());
+            health.sync_time.observe(start + Duration::from_millis(20), written, written);
+            health.end_period(period * PERIOD_TICKS, &[peer; 8]);
+        }
+        (health.symptom, health.penalty_until_tick - 10 * PERIOD_TICKS)
+    };
+    assert_eq!(verdict(40), (Some(Symptom::SlowDisk), 400));
+    assert_eq!(verdict(70), (Some(Symptom::StarvedOfCpu), 1000));
 }

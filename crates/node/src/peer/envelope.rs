@@ -18,6 +18,9 @@ pub struct Envelope {
     pub(crate) vitals: HealthReport,
     /// How many segments the sender has had to send to the receiver again since it last said.
     pub(crate) losses: u8,
+    /// How late the receiver's messages reach the sender, by their two clocks.
+    #[serde(with = "tagline_log::FieldSince::<22>")]
+    pub(crate) lag_ms: Option<u16>,
     pub(crate) topology_version: u64,
     /// The digest of the recoveries that the sender knows of.
     pub(crate) recoveries: u64,

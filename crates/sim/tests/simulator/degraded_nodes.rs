@@ -208,6 +208,42 @@ fn nothing_moves_when_all_links_lose_packets() {
     assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]));
 }
 
+#[test]
+fn a_node_with_a_slow_link_loses_its_lead_within_two_seconds_and_for_as_long_as_that_lasts() {
+    for delay_ms in [30, 120] {
+        let mut ward = Ward::new();
+        ward.stage.slow_link(SICK, ms(delay_ms));
+        assert!(ward.work_until_it_leads(false) < ms(2000));
+        ward.work_for(ms(1000));
+        let terms = ward.terms();
+        ward.work_for(ms(15_000));
+        assert!(matches!(ward.symptoms(), [Some(Symptom::SlowLinks(_)), None, None]));
+        assert_eq!(ward.terms(), terms);
+        assert!(ward.longest_commit(0) < ms(10));
+        ward.stage.slow_link(SICK, Duration::ZERO);
+        assert!((ms(9000)..ms(15_000)).contains(&ward.work_until_it_leads(true)));
+        ward.stage.finish();
+    }
+}
+
+#[test]
+fn a_busy_node_keeps_its_lead_through_a_queue_on_its_link_only_for_some_seconds() {
+    let mut ward = Ward::overloaded();
+    ward.stage.slow_link(SICK, ms(40));
+    assert!((ms(5000)..ms(8000)).contains(&ward.work_until_it_leads(false)));
+}
+
+#[test]
+fn nothing_moves_when_all_links_are_slow_or_those_of_two_nodes_of_three() {
+    for count in [2, 3] {
+        let mut ward = Ward::new();
+        let terms = ward.terms();
+        NODES[..count].iter().for_each(|&node| ward.stage.slow_link(node, ms(40)));
+        ward.work_for(ms(8000));
+        assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]), "{count} are slow");
+    }
+}
+
 /// The symptoms and the term after so long, in a lone group whose followers exchange no messages.
 fn lone_group_after(time: Duration, lossy: &[NodeId], share: f64) -> ([Option<Symptom>; 3], u64) {
     let mut stage = Stage::group(3);
@@ -236,8 +272,11 @@ fn a_follower_is_blamed_for_its_loss_although_it_uses_only_one_link() {
 
 #[test]
 fn a_node_with_one_shard_stays_sick_although_as_a_follower_it_hears_only_its_leader() {
-    let faults: [fn(&mut Stage); 2] =
-        [|stage| stage.slow_disk(SICK, ms(20)), |stage| stage.lose_packets(SICK, 0.02)];
+    let faults: [fn(&mut Stage); 3] = [
+        |stage| stage.slow_disk(SICK, ms(20)),
+        |stage| stage.lose_packets(SICK, 0.02),
+        |stage| stage.slow_link(SICK, ms(40)),
+    ];
     for fault in faults {
         let mut stage = Stage::group(3);
         let writer = stage.writer(HOME);

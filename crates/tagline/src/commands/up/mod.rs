@@ -270,6 +270,7 @@ mod tests {
             written_bytes: 0,
             room_bytes: 0,
             disk_full: id == full,
+            symptom: None,
         })
     }
 
