@@ -3,8 +3,12 @@
 //!
 //! Every entry must fit in a record, or no controller could ever start again. So the catalog has a
 //! limit well below that, and a run of changes that is too long is written as a snapshot instead.
+//!
+//! Every node is sent every entry, and every node causes changes. So that this work does not grow with
+//! the square of the cluster, changes that no output waits for are gathered for longer in a larger one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tagline_metadata::protocol::{Reply, encode, encoded_len};
@@ -22,6 +26,11 @@ pub(super) const ROOM_FOR_WORKERS: usize = 7 << 20;
 const MAX_GROWTH: usize = 3;
 /// With this many entries unsaved, the log is in trouble and no more edits are taken.
 const MAX_UNSAVED: usize = 256;
+/// In a cluster of up to so many nodes, each change is written at once.
+const SMALL_CLUSTER_NODES: usize = 12;
+/// In a larger one, routine changes get an entry only this long after the last, for each node and in all.
+const GATHERING_PER_NODE: Duration = Duration::from_millis(4);
+const MAX_GATHERING: Duration = Duration::from_secs(2);
 
 /// An encoded [`Entry`] to append to the catalog's tag.
 #[derive(Clone, Debug)]
@@ -42,6 +51,10 @@ pub(crate) struct CatalogWriter {
     /// With every change made so far, saved or not.
     ahead: Catalog,
     staged: Vec<Change>,
+    /// Whether any of them is more than routine.
+    is_pressing: bool,
+    /// When the last entry was drafted.
+    drafted_at: Duration,
     /// The version that the staged changes apply to.
     base: u64,
     /// Replies that depend on everything staged so far.
@@ -71,6 +84,8 @@ impl CatalogWriter {
             base: catalog.version,
             ahead: catalog,
             staged: Vec::new(),
+            is_pressing: false,
+            drafted_at: Duration::ZERO,
             waiting: Vec::new(),
             unsaved: VecDeque::new(),
             has_snapshot: false,
@@ -140,6 +155,7 @@ impl CatalogWriter {
             self.is_bound_tight &= is_exact;
             self.ahead.apply(&change);
             self.staged_bytes += encoded_len(&change);
+            self.is_pressing |= !is_routine(&change);
             self.staged.push(change);
         }
     }
@@ -150,7 +166,17 @@ impl CatalogWriter {
         self.waiting.push((asker, reply));
     }
 
-    pub fn poll_draft(&mut self) -> Option<PendingEntry> {
+    fn is_gathering(&self, now: Duration) -> bool {
+        let nodes = self.ahead.nodes.len();
+        let is_awaited = self.is_pressing || !self.waiting.is_empty() || !self.has_snapshot;
+        let length = MAX_GATHERING.min(GATHERING_PER_NODE * nodes as u32);
+        nodes > SMALL_CLUSTER_NODES && !is_awaited && now < self.drafted_at + length
+    }
+
+    pub fn poll_draft(&mut self, now: Duration) -> Option<PendingEntry> {
+        if self.is_gathering(now) {
+            return None;
+        }
         let changes = std::mem::take(&mut self.staged);
         let base = std::mem::replace(&mut self.base, self.ahead.version);
         let run_bytes = self.run_bytes + std::mem::take(&mut self.staged_bytes);
@@ -168,6 +194,7 @@ impl CatalogWriter {
             self.run_bytes += data.len();
             data
         };
+        (self.is_pressing, self.drafted_at) = (false, now);
         self.unsaved.push_back((self.ahead.clone(), std::mem::take(&mut self.waiting)));
         Some(PendingEntry { data, is_snapshot })
     }
@@ -176,4 +203,12 @@ impl CatalogWriter {
     pub fn saved(&mut self) -> (Catalog, Vec<(Asker, Reply)>) {
         self.unsaved.pop_front().expect("only a draft can be saved")
     }
+}
+
+/// Whether it is of a kind that each machine of a cluster causes by itself, and that no output waits for.
+fn is_routine(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Node(..) | Change::Worker(..) | Change::WorkerGone(_) | Change::Milestone(..)
+    )
 }

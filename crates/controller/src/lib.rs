@@ -488,7 +488,7 @@ impl Controller {
 
     /// The next slice to append to the catalog's tag.
     pub fn poll_draft(&mut self) -> Option<PendingEntry> {
-        self.scribe.poll_draft()
+        self.scribe.poll_draft(self.prompted)
     }
 
     /// The next policy that a shard is to [enforce](tagline_log::Command::Enforce).

@@ -14,8 +14,8 @@ use tagline_metadata::{Catalog, WorkerId};
 /// A living worker calls within a beat and this much of the election. It began to look for a controller when the
 /// followers began their election.
 const MARGIN: Duration = Duration::from_millis(50);
-/// By then, silence alone has shown who is gone.
-const LENGTH: Duration = Duration::from_secs(1);
+/// By then, silence alone has shown who is gone, however patient a crowd's late beats have made the controller.
+const LENGTH: Duration = Duration::from_secs(10);
 
 pub(crate) struct RollCall {
     began: Duration,

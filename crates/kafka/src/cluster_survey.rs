@@ -4,7 +4,7 @@
 //! cluster that one would seldom have the connections, and making hundreds takes a small machine longer
 //! than the client is kept waiting. So followers of the control shard, which have little else to do,
 //! make the surveys for all. They need neither the controller nor a majority for it, and if none of them
-//! answers, a node makes its own.
+//! answers, a node makes its own. A crowd keeps those followers busy, so there other nodes do it.
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tagline_log::{NodeId, ShardId};
+use tagline_log::{NodeId, ShardId, Topology};
 use tagline_metadata::protocol::{ClusterSurvey, Reply, Request};
 use tagline_metadata::{Catalog, SurveyRequest};
 use tokio::sync::mpsc;
@@ -25,6 +25,8 @@ use crate::leader_cache;
 const SMALL_CLUSTER_NODES: usize = 12;
 /// So many surveyors are asked at once. One then has its connections ready when another's rack is lost.
 const SURVEYORS_ASKED: usize = 2;
+/// Among how many of a crowd's last nodes they are sought.
+const CANDIDATES: usize = 32;
 /// Longer than any survey takes.
 const SURVEYOR_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a node looks by itself for the leaders that a surveyor has not found.
@@ -66,9 +68,19 @@ fn is_large(catalog: &Catalog) -> bool {
 /// The nodes that `me` should ask, best first. The first replica is usually the controller's.
 fn surveyors(catalog: &Catalog, me: NodeId) -> Vec<NodeId> {
     let control = catalog.shards.get(&ShardId::CONTROL).filter(|_| is_large(catalog));
-    let surveyors = Vec::from_iter(control.iter().flat_map(|place| &place.replicas).rev().copied());
+    let control = Vec::from_iter(control.iter().flat_map(|place| &place.replicas).rev().copied());
+    let is_crowd = catalog.nodes.len() > Topology::CROWD_NODES;
+    let surveyors = if is_crowd { surveyors_of_crowd(catalog, &control) } else { control };
     let is_surveyor = surveyors.iter().take(SURVEYORS_ASKED).any(|&node| node == me);
     if is_surveyor { Vec::new() } else { surveyors }
+}
+
+/// As many as the `control` shard has nodes, each on another rack if possible. A cluster's last founders lead least.
+fn surveyors_of_crowd(catalog: &Catalog, control: &[NodeId]) -> Vec<NodeId> {
+    let others = catalog.nodes.iter().rev().filter(|(id, _)| !control.contains(id));
+    let (mut last, mut racks) = (Vec::from_iter(others.take(CANDIDATES)), BTreeSet::new());
+    last.sort_by_cached_key(|(_, node)| !racks.insert(&node.rack));
+    last.into_iter().take(control.len()).map(|(&id, _)| id).collect()
 }
 
 /// What the first surveyor to answer says.

@@ -33,6 +33,8 @@ const PROBE_WAIT: Duration = Duration::from_millis(150);
 
 /// How long an answer is passed on without asking again.
 const LEADER_FRESHNESS: Duration = Duration::from_millis(20);
+/// In a crowd it is this long for each shard that is sought, so that a surveyor asks at most 1,000 times a second.
+const FRESHNESS_PER_SHARD: Duration = Duration::from_millis(1);
 const PROBE_FRESHNESS: Duration = Duration::from_millis(100);
 const NODE_FRESHNESS: Duration = Duration::from_secs(1);
 
@@ -72,7 +74,10 @@ impl LeaderCache {
     ) -> BTreeMap<ShardId, Leader> {
         let hedge = (HEDGE_PER_SHARD * shards.len() as u32).clamp(HEDGE, WAIT / 2);
         let find = |shard| find_leader(self.host.clone(), shard, hedge);
-        let start = |&shard| (shard, self.leaders.start(shard, || find(shard)));
+        let is_crowd = self.host.catalog.borrow().nodes.len() > tagline_log::Topology::CROWD_NODES;
+        let paced_shards = if is_crowd { shards.len() as u32 } else { 0 };
+        let freshness = LEADER_FRESHNESS.max(FRESHNESS_PER_SHARD * paced_shards);
+        let start = |&shard| (shard, self.leaders.start_with(shard, freshness, || find(shard)));
         let mut leaders = BTreeMap::new();
         for (shard, search) in Vec::from_iter(shards.iter().map(start)) {
             let leader = self.leaders.outcome(shard, search, patience).await;

@@ -72,6 +72,19 @@ where
     where
         F: Future<Output = Option<V>> + Send + 'static,
     {
+        self.start_with(key, self.freshness, ask)
+    }
+
+    /// The same, for an answer that is passed on for another time than usual.
+    pub fn start_with<F>(
+        &self,
+        key: K,
+        freshness: Duration,
+        ask: impl FnOnce() -> F,
+    ) -> SingleFlight<V>
+    where
+        F: Future<Output = Option<V>> + Send + 'static,
+    {
         let mut new = None;
         self.searches.send_if_modified(|searches| {
             new = SingleFlight::after(searches.get(&key).copied(), Instant::now(), self.wait);
@@ -80,7 +93,7 @@ where
             false
         });
         let Some(search) = new else { return self.searches.borrow()[&key] };
-        let (answer, searches, freshness) = (ask(), self.searches.clone(), self.freshness);
+        let (answer, searches) = (ask(), self.searches.clone());
         tokio::spawn(async move {
             let over = search.end(answer.await, Instant::now(), freshness);
             searches.send_modify(|searches| _ = searches.insert(key, over));

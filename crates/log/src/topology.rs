@@ -40,6 +40,27 @@ impl Topology {
     /// How many branches a lineage keeps.
     pub const KEPT_BRANCHES: usize = 256;
 
+    /// A cluster of more nodes is a *crowd*. If all of its processes dial one small machine at once, that
+    /// takes the machine seconds, and for ever if they all give up and dial again.
+    pub const CROWD_NODES: usize = 64;
+
+    /// Whether it has over [`Self::CROWD_NODES`].
+    pub fn is_crowd(&self) -> bool {
+        self.nodes.len() > Self::CROWD_NODES
+    }
+
+    /// Whether a whole crowd calls on `node`, which is meant to lead no data. Callers then give it more time.
+    pub fn is_crowded(&self, node: NodeId) -> bool {
+        let control = self.shards.get(&ShardId::CONTROL).filter(|_| self.is_crowd());
+        control.is_some_and(|place| place.holders().any(|it| it == node)) && !self.leads_data(node)
+    }
+
+    /// Whether `node` is the preferred leader of a data shard.
+    pub fn leads_data(&self, node: NodeId) -> bool {
+        let mut data = self.shards.iter().filter(|it| *it.0 != ShardId::CONTROL);
+        data.any(|(_, place)| place.replicas.first() == Some(&node))
+    }
+
     /// The format that the cluster uses. Nothing of a later one may be stored or sent.
     pub fn format(&self) -> u32 {
         self.raised_format.max(LOWEST_RUNNING_FORMAT)

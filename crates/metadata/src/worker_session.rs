@@ -6,6 +6,8 @@
 //!
 //! A worker that finds the controller slow looks for another, but does not hang up until it has
 //! one. So a closed connection means a dead worker, and a slow node is not dialled by a thousand.
+//! In a [crowd](tagline_log::Topology::is_crowd), it keeps a connection ready to the next controller's node,
+//! calls on the other replicas one after another, and gets the topology elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -35,6 +37,12 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 const WIDE_SEARCH_PAUSE: Duration = Duration::from_millis(500);
 /// If no controller has answered for this long, the nodes that the worker knows may all be gone.
 const LOST: Duration = Duration::from_secs(2);
+/// In a crowd, a search goes on to one more replica after this long for each node.
+const WIDENING_PER_NODE: Duration = Duration::from_millis(4);
+/// And a worker is lost only after this long for each node, since it then has every replica send the topology.
+const LOST_PER_NODE: Duration = Duration::from_millis(20);
+/// The next controller's node is asked something this often. A session closes what it has not used for 5 s.
+const READY_PAUSE: Duration = Duration::from_secs(4);
 /// The least time between two requests for the controller's topology.
 const REFRESH_PAUSE: Duration = Duration::from_secs(1);
 /// A worker that is leaving does not wait longer than this for a controller.
@@ -61,6 +69,8 @@ pub struct WorkerSession {
     topology_version: u64,
     /// The earliest that it may ask for that topology.
     refresh_at: Duration,
+    /// When to call on the next controller's node again.
+    ready_at: Duration,
     has_news: bool,
     /// If it is leaving, when it will go unless the controller tells it to wait.
     leave_at: Option<Duration>,
@@ -85,6 +95,8 @@ pub struct WorkerSession {
     answered_at: Duration,
     /// How long it kept the last beat.
     pace: Duration,
+    /// When the present search began, and the controller that had failed then.
+    search: Option<(Duration, Option<NodeId>)>,
     search_at: Duration,
     wide_search_at: Duration,
     searches: usize,
@@ -112,6 +124,7 @@ impl WorkerSession {
             version: 0,
             topology_version: 0,
             refresh_at: now,
+            ready_at: now,
             has_news: false,
             leave_at: None,
             reports: BTreeMap::new(),
@@ -126,6 +139,7 @@ impl WorkerSession {
             reconnections: None,
             answered_at: now,
             pace: SLOW_BEAT,
+            search: None,
             search_at: now,
             wide_search_at: now,
             searches: 0,
@@ -236,7 +250,7 @@ impl WorkerSession {
             _ => None,
         };
         if let Some(Reply::Noted | Reply::Duties { .. }) = reply {
-            self.answered_at = now;
+            (self.answered_at, self.search) = (now, None);
             self.leave_at = self.leave_at.and(Some(now + ABANDONED));
             if self.connected.replace(node) != Some(node) {
                 self.has_news |= self.reconnections.is_some();
@@ -257,7 +271,7 @@ impl WorkerSession {
                 self.accept(version, duties, sent_at);
             }
             _ if self.controller == Some(node) => {
-                (self.controller, self.search_at) = (None, now);
+                self.begin_search(now);
             }
             _ => {}
         }
@@ -286,17 +300,32 @@ impl WorkerSession {
             stale.for_each(|it| session.hang_up(it.node));
             if session.topology().version < self.topology_version && now >= self.refresh_at {
                 self.refresh_at = now + REFRESH_PAUSE;
-                self.side_calls.insert(session.linger(node, NodeQuery::Topology));
+                let informant =
+                    session.topology().is_crowd().then(|| self.next_node(session)).flatten();
+                let call = session.linger(informant.unwrap_or(node), NodeQuery::Topology);
+                self.side_calls.insert(call);
             }
+            self.keep_successor_ready(now, node, session);
             self.review_missed_nodes(node, session);
             self.beat(now, node, session);
         }
         let overdue_at = self.sent_at(node)? + self.pace + OVERDUE;
         if now >= overdue_at {
             // Most often it is only slow, and then the rest of the cluster is best left alone.
-            (self.controller, self.search_at, self.wide_search_at) = (None, now, now + STALE);
+            self.begin_search(now);
+            self.wide_search_at = now + STALE;
         }
         self.controller.and(Some(overdue_at))
+    }
+
+    fn keep_successor_ready(&mut self, now: Duration, controller: NodeId, session: &mut Session) {
+        let topology = session.topology();
+        let control = topology.shards.get(&ShardId::CONTROL).filter(|_| topology.is_crowd());
+        let next = control.and_then(|place| place.holders().find(|&node| node != controller));
+        if let Some(next) = next.filter(|_| now >= self.ready_at && self.side_calls.is_empty()) {
+            self.ready_at = now + READY_PAUSE;
+            self.side_calls.insert(session.linger(next, NodeQuery::Status));
+        }
     }
 
     /// Watches the nodes that tasks have missed, so that it can still tell of them once the tasks
@@ -311,6 +340,37 @@ impl WorkerSession {
         self.missed_nodes.extend(reported);
     }
 
+    fn begin_search(&mut self, now: Duration) {
+        (self.search, self.search_at) = (Some((now, self.controller.take())), now);
+    }
+
+    /// Each node in turn. Workers begin at different ones.
+    fn next_node(&mut self, session: &Session) -> Option<NodeId> {
+        let turn = (self.worker.incarnation as usize).wrapping_add(self.searches);
+        self.searches += 1;
+        let nodes = &session.topology().nodes;
+        nodes.keys().nth(turn % nodes.len().max(1)).copied()
+    }
+
+    /// The replicas of the control shard to call on by now, and when there will be one more. They campaign in
+    /// order of preference, so the first that is left is nearly always the next controller.
+    fn candidates(&mut self, now: Duration, session: &Session) -> (Vec<NodeId>, Option<Duration>) {
+        let topology = session.topology();
+        let control = topology.shards.get(&ShardId::CONTROL);
+        let mut replicas = Vec::from_iter(control.into_iter().flat_map(|it| it.holders()));
+        if !topology.is_crowd() {
+            return (replicas, None);
+        }
+        let (began, failed) = *self.search.get_or_insert((now, None));
+        let step = WIDENING_PER_NODE * topology.nodes.len() as u32;
+        let called = 1 + (now - began).div_duration_f64(step) as usize;
+        replicas.retain(|&node| Some(node) != failed);
+        let widens_at = (called < replicas.len()).then_some(began + step * called as u32);
+        replicas.truncate(called);
+        replicas.extend(failed);
+        (replicas, widens_at)
+    }
+
     /// Leaves a beat with each replica of the control shard, for whichever becomes the controller.
     /// Now and then it calls on one node more, which may know that the shard has moved, and can
     /// speak for this worker in `status` if all the replicas are down. Says when to look again.
@@ -318,24 +378,22 @@ impl WorkerSession {
         if now < self.search_at {
             return self.search_at;
         }
-        if now >= self.answered_at + LOST {
+        if now >= self.answered_at + LOST.max(LOST_PER_NODE * session.topology().nodes.len() as u32)
+        {
             session.request_search();
         }
-        let topology = session.topology();
-        let control = topology.shards.get(&ShardId::CONTROL);
-        let mut nodes: BTreeSet<_> = control.into_iter().flat_map(|it| it.holders()).collect();
+        let (candidates, widens_at) = self.candidates(now, session);
+        let mut nodes = BTreeSet::from_iter(candidates);
         if now >= self.wide_search_at {
-            let turn = (self.worker.incarnation as usize).wrapping_add(self.searches);
-            let other = topology.nodes.keys().nth(turn % topology.nodes.len().max(1)).copied();
-            (self.wide_search_at, self.searches) = (now + WIDE_SEARCH_PAUSE, self.searches + 1);
-            if let Some(node) = other.filter(|&it| self.sent_at(it).is_none()) {
+            self.wide_search_at = now + WIDE_SEARCH_PAUSE;
+            if let Some(node) = self.next_node(session).filter(|&it| self.sent_at(it).is_none()) {
                 self.side_calls.insert(session.linger(node, NodeQuery::Topology));
                 nodes.insert(node);
             }
         }
         nodes.retain(|&node| self.sent_at(node).is_none());
         if nodes.is_empty() {
-            return self.wide_search_at;
+            return self.wide_search_at.min(widens_at.unwrap_or(Duration::MAX));
         }
         nodes.into_iter().for_each(|node| self.beat(now, node, session));
         self.search_at = now + SEARCH_PAUSE;

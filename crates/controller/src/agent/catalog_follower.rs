@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tagline_log::{Client, NodeId, ReadSpec, ShardId, Stamp, Topology};
+use tagline_log::{Client, NodeId, ReadSpec, ShardId, Source, Stamp, Topology};
 use tagline_metadata::protocol::{Reply, Request};
 use tagline_metadata::{Admin, CATALOG_TAG, Catalog, Entry};
 use tokio::sync::watch;
@@ -32,18 +32,23 @@ pub(super) type Gap = Option<Stamp>;
 
 pub(super) async fn follow_log(
     client: Client,
+    me: NodeId,
     publisher: watch::Sender<Catalog>,
     progress: watch::Sender<Progress>,
     gap: watch::Sender<Gap>,
 ) {
     // A read that a trim overtakes starts again, and picks up at the next snapshot.
     loop {
+        let source = source(&client.topology().await, me);
+        if source != Source::Leader {
+            super::wait_for_turn(&client).await;
+        }
         let Ok(tags) = client.describe(ShardId::CONTROL, vec![CATALOG_TAG]).await else {
             sleep(RETRY_PAUSE).await;
             continue;
         };
         let mut replay = Replay::new(tags[0].last.map_or(Stamp::ZERO, |last| last.stamp));
-        let mut reader = client.reader(ReadSpec::new([CATALOG_TAG]));
+        let mut reader = client.reader(ReadSpec { source, ..ReadSpec::new([CATALOG_TAG]) });
         while let Ok(Some(batch)) = reader.next().await {
             batch.slices.iter().for_each(|slice| replay.follow(slice.mark.stamp, &slice.data));
             replay.report(&gap);
@@ -51,6 +56,17 @@ pub(super) async fn follow_log(
             progress.send_replace((replay.read, catalog.clone()));
             offer(&publisher, catalog);
         }
+    }
+}
+
+/// A crowd reads from the control shard's followers, and leaves the leader to its workers. That shard's own
+/// nodes read from the leader, since a controller confirms only what it has read back.
+fn source(topology: &Topology, me: NodeId) -> Source {
+    let control = topology.shards.get(&ShardId::CONTROL);
+    let is_replica = control.is_some_and(|place| place.holders().any(|node| node == me));
+    match is_replica || !topology.is_crowd() {
+        true => Source::Leader,
+        false => Source::Crowd(me.0),
     }
 }
 

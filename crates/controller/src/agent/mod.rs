@@ -38,6 +38,8 @@ use tokio::time::{Instant, sleep, timeout};
 const BEAT: Duration = NodeHeartbeat::LEAST_INTERVAL;
 /// The pause before something that needs the control shard is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A crowd's calls on the control shard are spread over this long for each node.
+const SPREAD_PER_NODE: Duration = Duration::from_millis(6);
 
 /// The shards that this node leads, with their terms.
 type Leading = watch::Receiver<BTreeMap<ShardId, u64>>;
@@ -104,6 +106,7 @@ impl Agent {
         tasks.spawn(redial::stand_in(is_in_touch.clone(), server.lacks_controller()));
         tasks.spawn(catalog_follower::follow_log(
             client.clone(),
+            server.id(),
             publisher.clone(),
             reporter,
             gap_reporter,
@@ -200,6 +203,7 @@ async fn beat(
     was_heard: Arc<AtomicBool>,
 ) {
     let (mut controller, mut last, mut offers) = (None, None, commit_points::Offers::default());
+    wait_for_turn(admin.client()).await;
     loop {
         let interval = NodeHeartbeat::interval(catalog.borrow().nodes.len());
         last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
@@ -223,7 +227,21 @@ async fn beat(
         }
         (controller, last) = (None, None);
         sleep(RETRY_PAUSE).await;
+        wait_for_turn(admin.client()).await;
     }
+}
+
+/// A crowd's nodes all start at once, and all lose the controller at once. Only its workers are in a hurry then.
+async fn wait_for_turn(client: &Client) {
+    if let Some(spread) = spread(client).await {
+        sleep(spread.mul_f32(rand::random())).await;
+    }
+}
+
+/// The longest that a node waits for its turn, if it is of a crowd.
+async fn spread(client: &Client) -> Option<Duration> {
+    let topology = client.topology().await;
+    topology.is_crowd().then(|| SPREAD_PER_NODE * topology.nodes.len() as u32)
 }
 
 /// Ends when the log's client has heard of another leader of the control shard than the `known` one.

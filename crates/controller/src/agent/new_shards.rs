@@ -21,13 +21,17 @@ const CHECK_PAUSE: Duration = Duration::from_millis(500);
 
 pub(super) async fn tell_log(client: Client, me: NodeId, mut progress: watch::Receiver<Progress>) {
     let mut told = None;
+    super::wait_for_turn(&client).await;
     loop {
         let other_processes = client.status(me).await.ok().map(|it| it.other_processes);
         match other_processes.filter(|&it| Some(it) != told) {
             None => sleep(CHECK_PAUSE).await,
             Some(count) => match tell(&client, me, count, &mut progress).await {
                 Some(()) => told = Some(count),
-                None => sleep(RETRY_PAUSE).await,
+                None => {
+                    sleep(RETRY_PAUSE).await;
+                    super::wait_for_turn(&client).await;
+                }
             },
         }
     }

@@ -11,7 +11,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse};
 use tagline_log::{Client, Failure, NodeId, ShardId, Traffic};
 use tagline_metadata::protocol::{
-    JobLatency, MAX_REQUEST_BYTES, RecentWorkers, Reply, Request, WorkerHeartbeat, decode, encode,
+    JobLatency, MAX_REQUEST_BYTES, NodeHeartbeat, RecentWorkers, Reply, Request, WorkerHeartbeat,
+    decode, encode,
 };
 use tagline_metadata::{Catalog, SchemaRequest, SurveyRequest, Viewer};
 use tagline_node::ConnectionId;
@@ -233,8 +234,9 @@ impl RequestHandler {
             return drop(self.helpers.schemas.try_send(SchemaRequest { query, reply }));
         }
         if let Some(Request::Node(beat)) = &request
-            && self.office.is_some()
+            && let Some(office) = &self.office
             && !self.reached.contains_key(&connection)
+            && !is_listed_process(office.controller.catalog(), beat)
         {
             return self.call_back(beat.id, Question { connection, presence, body, reply });
         }
@@ -390,6 +392,12 @@ impl RequestHandler {
         let confirmed = follow_up.run(self.client.clone(), self.id, catalog, answer.clone());
         tokio::spawn(async move { drop(reply.send(encode(&confirmed.await))) });
     }
+}
+
+/// If so, some controller has called it back already, and a new one need not dial every node.
+fn is_listed_process(catalog: &Catalog, beat: &NodeHeartbeat) -> bool {
+    let listed = catalog.nodes.get(&beat.id).and_then(|node| node.process);
+    listed.is_some() && listed == beat.node.process
 }
 
 async fn save(office: &mut Option<CatalogLog>) -> Result<(), Failure> {

@@ -35,7 +35,7 @@ pub(super) async fn route(
 ) {
     let admin = Admin::new(client.with_patience(PEER_PATIENCE));
     let fall_back = async {
-        sleep(GRACE).await;
+        sleep(GRACE + 2 * super::spread(&client).await.unwrap_or_default()).await;
         loop {
             let own = saved.borrow().clone();
             let newest = survey(&admin, me, own).await;

@@ -72,6 +72,19 @@ fn a_thousand_machines_fill_little_of_the_catalog_and_a_new_controller_does_not_
 }
 
 #[test]
+fn workers_that_join_a_large_cluster_one_after_another_share_entries_of_the_catalog() {
+    let mut world = thousand_nodes();
+    let before = world.log.len();
+    for _ in 0..200 {
+        world.add_worker();
+        world.run(millis(25));
+    }
+    world.run(millis(2100));
+    let entries = world.log.len() - before;
+    assert!(world.catalog.workers.len() == 200 && entries <= 5, "{entries} entries");
+}
+
+#[test]
 fn a_move_is_not_ended_by_a_leader_that_has_not_heard_of_it() {
     let mut world = World::new(0);
     let before = world.catalog.topology_version();

@@ -31,7 +31,13 @@ struct Caller {
 impl Caller {
     /// One whose beats the first node has been keeping for so long each.
     fn paced(hold_ms: u64) -> Self {
-        let founders = NODES.map(|id| format!("{id}=host:{id}").parse::<InitialNode>().unwrap());
+        Self::among(NODES.len(), hold_ms)
+    }
+
+    fn among(nodes: usize, hold_ms: u64) -> Self {
+        let founders =
+            (1..=nodes).map(|id| format!("{id}=host:{id}").parse::<InitialNode>().unwrap());
+        let founders = Vec::from_iter(founders);
         let mut caller = Self {
             now: Duration::ZERO,
             attendant: WorkerSession::new(Duration::ZERO, Worker::default()),
@@ -44,7 +50,9 @@ impl Caller {
         };
         caller.run(10);
         caller.answer(NODES[0], &Reply::Noted);
-        NODES[1..].iter().for_each(|&node| caller.answer(node, &Reply::NotController));
+        for node in Vec::from_iter(caller.beats.keys().copied()) {
+            caller.answer(node, &Reply::NotController);
+        }
         for _ in 0..10 {
             caller.run(hold_ms);
             caller.answer(NODES[0], &Reply::Noted);
@@ -112,6 +120,17 @@ fn a_worker_soon_looks_beyond_a_silent_controller_but_hangs_up_only_when_it_has_
     caller.answer(NODES[1], &Reply::Noted);
     caller.run(10);
     assert_eq!(caller.hung_up, [NODES[0]]);
+}
+
+#[test]
+fn in_a_crowd_a_worker_calls_on_the_next_controller_first_and_on_the_other_replicas_one_by_one() {
+    let mut caller = Caller::among(200, 100);
+    let replicas = caller.session.topology().shards[&ShardId::CONTROL].replicas.clone();
+    for called in 2..=5 {
+        caller.run(800);
+        let asked = Vec::from_iter(replicas.iter().filter(|it| caller.beats.contains_key(it)));
+        assert_eq!(asked, Vec::from_iter(&replicas[..called]));
+    }
 }
 
 #[test]

@@ -15,6 +15,8 @@ const PAUSE_DIVISOR: u64 = 4;
 const MAX_PAUSE_TICKS: u64 = 30;
 /// Trouble that nobody has met for this long is taken to be over.
 const FORGET_TICKS: u64 = 100;
+/// A crowd's clients together try about so many times in a tick.
+const CROWD_TRIES_PER_TICK: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Backoff(BTreeMap<ShardId, ShardBackoff>);
@@ -36,6 +38,13 @@ impl Backoff {
             trouble.due = now + pause.clamp(1, MAX_PAUSE_TICKS);
         }
         trouble.work.insert(work);
+    }
+
+    /// Puts off the shard's work further, since so many `clients` are trying the same.
+    pub fn make_way(&mut self, now: u64, shard: ShardId, clients: usize) {
+        if let Some(trouble) = self.0.get_mut(&shard) {
+            trouble.due = trouble.due.max(now + clients as u64 / CROWD_TRIES_PER_TICK);
+        }
     }
 
     pub fn holds(&self, work: Work) -> bool {

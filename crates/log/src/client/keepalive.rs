@@ -38,6 +38,8 @@ const TICKS_PER_PING: u32 = 3;
 /// that is longer. Each time, the wait doubles, so that a very slow network still works.
 const PATIENCE_TICKS: u32 = 20;
 const MAX_PATIENCE_TICKS: u32 = 320;
+/// The least for a node that is [crowded](crate::Topology::is_crowded).
+const CROWDED_PATIENCE_TICKS: u32 = 200;
 const ROUND_TRIPS: u32 = 4;
 /// A closely watched node that goes on pushing may leave a ping unanswered so many times as long.
 const DEAF_FACTOR: u32 = 3;
@@ -102,6 +104,7 @@ pub(super) struct NodeKeepalive {
     slowness_ticks: u32,
     /// What is added to the pause before it is dialled again.
     backoff_ticks: u32,
+    pub is_crowded: bool,
     /// It gets nothing but pings until it answers one.
     pub is_suspect: bool,
     /// For how long it has been suspect without a break.
@@ -287,6 +290,9 @@ impl NodeKeepalive {
         let is_waiting = !self.held.is_empty() || self.is_candidate && !self.is_suspect;
         match self.answers == 0 && self.feeds.is_empty() && is_waiting {
             true => LINGER_TICKS,
+            false if self.is_crowded => {
+                self.slowness_ticks.clamp(CROWDED_PATIENCE_TICKS, MAX_PATIENCE_TICKS)
+            }
             false => self.slowness_ticks.clamp(PATIENCE_TICKS, MAX_PATIENCE_TICKS),
         }
     }

@@ -97,6 +97,9 @@ pub enum Source {
     AnyReplica,
     /// As [`Source::Follower`], but from the one that would lead next. Standbys run on its machine.
     NextLeader,
+    /// As [`Source::Follower`], for one of very many readers of the same tags, which has this number. The
+    /// followers share them out, and they retry seldom, so that they leave the shard time to elect a leader.
+    Crowd(u32),
 }
 
 /// The next slices of a read. A record's slices are never split between batches.

@@ -10,6 +10,9 @@ use super::{Batch, Event, ReadError, ReadKey, ReadSpec, Session, Source};
 use crate::protocol::{Delivery, EndReason, Request, RequestId};
 use crate::{Command, NodeId, ShardId, Slice};
 
+/// A crowd's reader tries its replica so many times. During an election, the others would refuse it too.
+const CROWD_TRIES: u64 = 8;
+
 impl Session {
     /// Starts a read. [`Event::Readable`] says when to [`take`](Session::take) from it.
     pub fn read(&mut self, spec: ReadSpec) -> ReadKey {
@@ -89,9 +92,14 @@ impl Session {
         further: u64,
     ) -> Option<NodeId> {
         let Merge { spec, inlets, .. } = &self.reads[&read];
+        let turn = inlets[&shard].failures + further;
         match spec.source {
             Source::Leader => self.router.leader(shard),
-            source => self.router.replica(shard, source, read.0, inlets[&shard].failures + further),
+            Source::Crowd(number) => {
+                let turn = u64::from(number) + inlets[&shard].failures / CROWD_TRIES;
+                self.router.crowd_replica(shard, turn)
+            }
+            source => self.router.replica(shard, source, read.0, turn),
         }
     }
 

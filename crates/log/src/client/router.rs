@@ -18,6 +18,8 @@ pub(super) struct Router {
     /// The node that is tried for each shard until it says otherwise.
     leaders: BTreeMap<ShardId, NodeId>,
     links: BTreeMap<NodeId, NodeKeepalive>,
+    /// The nodes that are [crowded](Topology::is_crowded).
+    crowded: Vec<NodeId>,
     /// Whether feeds or the topology have changed since the candidates were worked out.
     are_candidates_stale: bool,
     pub watches_feeds_closely: bool,
@@ -31,6 +33,7 @@ impl Router {
     pub fn new(topology: Topology) -> Self {
         let (leaders, links, outbox) = Default::default();
         Self {
+            crowded: crowded_nodes(&topology),
             topology,
             rival: None,
             strangers: BTreeMap::new(),
@@ -98,6 +101,7 @@ impl Router {
         let is_gone = |shard| !topology.shards.contains_key(shard);
         self.shards_lost += self.topology.shards.keys().filter(|&it| is_gone(it)).count() as u64;
         self.strangers.clear();
+        self.crowded = crowded_nodes(topology);
         self.leaders.retain(|shard, _| topology.shards.contains_key(shard));
         self.links.retain(|node, link| !link.is_idle() || topology.nodes.contains_key(node));
         (self.topology, self.rival, self.are_candidates_stale) = (topology.clone(), None, true);
@@ -140,6 +144,16 @@ impl Router {
         nodes.push(leader);
         let skipped = if source == Source::AnyReplica { spread } else { 0 };
         Some(nodes[(skipped + turn) as usize % nodes.len()])
+    }
+
+    /// The replica for the `turn`th reader of a crowd. It does not depend on who leads, so that an election moves no
+    /// reader. The preferred leader and the next are spared, unless no other is usable.
+    pub fn crowd_replica(&self, shard: ShardId, turn: u64) -> Option<NodeId> {
+        let replicas = &self.topology.shards.get(&shard)?.replicas;
+        let (spared, others) = replicas.split_at(2.min(replicas.len().saturating_sub(1)));
+        let onward =
+            others.iter().cycle().skip(turn as usize % others.len().max(1)).take(others.len());
+        onward.chain(spared.iter().rev()).copied().find(|&node| self.is_usable(node))
     }
 
     /// Notes that `node` does not lead. True if the hint is worth following without a pause.
@@ -277,6 +291,7 @@ impl Router {
         }
         let mut silent = Vec::new();
         self.links.retain(|&node, link| {
+            link.is_crowded = self.crowded.contains(&node);
             let step = link.tick();
             match step {
                 Some(Step::Ping) => self.outbox.push_back(Transmit::Send(node, Request::Ping)),
@@ -319,6 +334,10 @@ impl Router {
 
 fn control_replicas(topology: &Topology) -> impl Iterator<Item = NodeId> {
     topology.shards.get(&ShardId::CONTROL).into_iter().flat_map(|it| it.replicas.iter().copied())
+}
+
+fn crowded_nodes(topology: &Topology) -> Vec<NodeId> {
+    control_replicas(topology).filter(|&node| topology.is_crowded(node)).collect()
 }
 
 fn holds_for_most_of_control(topology: &Topology, holds: impl Fn(NodeId) -> bool) -> bool {
@@ -366,6 +385,23 @@ mod tests {
         let restored = Topology { lineage: vec![first, second], ..topology(5, 2) };
         (1..=2).for_each(|node| router.hear(NodeId(node), &restored));
         assert_eq!((router.topology(), router.shards_lost), (&restored, 1));
+    }
+
+    #[test]
+    fn a_crowd_reads_from_the_last_replicas_and_gives_them_time_to_answer() {
+        let mut topology = topology(1, 0);
+        topology.nodes.extend((1..=100).map(|id| (NodeId(id), String::new())));
+        topology.shards.insert(ShardId::CONTROL, Placement::new((1..=5).map(NodeId).collect()));
+        let mut router = Router::new(topology);
+        router.lost(NodeId(4));
+        let chosen = [0, 1, 2, 3].map(|turn| router.crowd_replica(ShardId::CONTROL, turn));
+        assert_eq!(chosen, [3, 5, 5, 3].map(|id| Some(NodeId(id))));
+
+        let given_up_at = [3, 6].map(NodeId).map(|node| {
+            router.open(node, |id| Request::Inquire(id, crate::protocol::NodeQuery::Status));
+            (1..).find(|_| router.tick().contains(&node))
+        });
+        assert_eq!(given_up_at, [Some(212), Some(32)]);
     }
 
     /// A topology of the branch `id`, whose control shard is on three nodes from `first` on.

@@ -14,7 +14,7 @@ use super::merge::Merge;
 use super::pipeline::Pipeline;
 use super::router::Router;
 use super::writes::Joins;
-use super::{CallId, Event, ReadKey, Transmit, WriterKey};
+use super::{CallId, Event, ReadKey, Source, Transmit, WriterKey};
 use crate::protocol::{NodeQuery, Reply, Request, RequestId, Response};
 use crate::{Failure, NodeId, Position, ShardId, Stamp, Topology};
 
@@ -324,6 +324,14 @@ impl Session {
             self.ready.push(work);
         } else if let Some(shard) = self.shard_of(work) {
             self.parked.park(self.ticks, shard, work);
+            if let Work::Read(read, _) = work
+                && self
+                    .reads
+                    .get(&read)
+                    .is_some_and(|it| matches!(it.spec.source, Source::Crowd(_)))
+            {
+                self.parked.make_way(self.ticks, shard, self.router.topology().nodes.len());
+            }
         }
     }
 

@@ -30,6 +30,8 @@ use crate::{ClusterIdentity, ConnectError, Credentials, NodeId, Topology, WireEr
 /// The wait for the first relay if the target's machine has answered. The node is then most likely
 /// only busy, but the cut may be behind a proxy.
 const BUSY_HEAD_START: Duration = Duration::from_millis(150);
+/// The same for a [crowded](Topology::is_crowded) target, to which each relay would add a connection.
+const CROWDED_HEAD_START: Duration = Duration::from_millis(2500);
 /// How often the owner of a relayed connection calls the target directly.
 const PROBE_PERIOD: Duration = Duration::from_secs(5);
 /// A relayed connection is closed so long after its owner has left it. The target would take an
@@ -58,6 +60,7 @@ pub struct Call {
     relays: Vec<(NodeId, String)>,
     /// A first refusal usually means that the node has died, which the caller must learn at once.
     was_missed: bool,
+    head_start: Duration,
     is_answered: bool,
     choice: Arc<Mutex<RelayChoice>>,
 }
@@ -82,7 +85,10 @@ impl Dialler {
         let address = topology.nodes.get(&target)?.clone();
         let mut choice = self.choice.lock();
         let relays = choice.choose(self.epoch.elapsed(), topology, own, target, rand::random());
+        let is_of_crowd =
+            topology.is_crowded(target) && !own.is_some_and(|it| topology.is_crowded(it));
         Some(Call {
+            head_start: if is_of_crowd { CROWDED_HEAD_START } else { RELAY_STAGGER },
             target: (target, address),
             relays: relays.into_iter().map(|node| (node, topology.nodes[&node].clone())).collect(),
             was_missed: choice.is_missed(target),
@@ -156,7 +162,7 @@ impl Call {
     ) -> Winner {
         let (began, mut failure) = (Instant::now(), None);
         let (mut untried, mut attempts) = (self.relays.iter(), JoinSet::new());
-        let mut next_at = began + RELAY_STAGGER;
+        let mut next_at = began + self.head_start;
         loop {
             if let Some(error) = failure.take_if(|_| untried.len() == 0 && attempts.is_empty()) {
                 return Winner::Direct(Err(error));

@@ -135,7 +135,11 @@ impl Replica {
     /// The fittest replica that should lead instead, and of equals the most preferred.
     fn choose_heir(&mut self, cx: &Context) -> Option<NodeId> {
         let wanted = cx.wanted(self.shard);
-        let is_sick = cx.health.is_sick() && cx.ticks >= self.steering().sick_retry_tick;
+        // A crowd that fills the controller's small machine would fill the next one.
+        let is_crowded = cx.health.vitals.is_cpu_bound && cx.topology.is_crowded(cx.me);
+        let is_sick = cx.health.is_sick()
+            && cx.ticks >= self.steering().sick_retry_tick
+            && (!is_crowded || cx.health.is_hung());
         let is_stopping = cx.ticks < cx.shuns_lead_until;
         let must_leave = is_stopping || !wanted.contains(&cx.me);
         let least_fit = if must_leave || is_sick && cx.health.is_hung() {
