@@ -20,10 +20,13 @@ for the 40 s that the test waits. A click crosses a leader's link four times or 
 Only the quickest message of each 100 ms counts, as in CoDel. So a pause or a burst moves nothing, which matters on a loaded test machine too. As with loss, the worse half of a node's links are left out,
 so that the peers of a slow node are not blamed. A follower that hears only its leader, and slowly, asks the other follower for an echo.
 
-A node that writes 64 MiB/s or more waits six seconds and not 0.8, since its queue may be a burst of its own. A distant site looks the same as a slow link, and is treated the same: its nodes follow, and at most a quarter of the cluster does so.
+A node that writes 64 MiB/s or more waits six seconds and not 0.8, since its queue may be a burst of its own. A distant site looks the same as a slow link, and is treated the same: its nodes only follow.
 `tagline wait` would then never have returned, so it no longer waits for such a node to lead.
 
 In the simulator the lead now moves within 2 s, and commits are back under 10 ms. Nothing moves when two nodes of three, or all, are slow.
+
+At first at most a quarter of the nodes could be relieved, as for pauses. On 48 separate machines, one whose packets were delayed by 40 ms for 25 s then kept its leads. Thirteen were sick already for their hosts' sake,
+which is the likely cause. So the limit is now that for lost packets: most peers must be well.
 
 ## Slow syncs on busy hosts
 

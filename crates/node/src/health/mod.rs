@@ -295,7 +295,7 @@ impl Health {
             && (is_better(SLOW_SYNC_MS, |node| node.sync_ms)
                 || is_better(LOSSY_PER_MILLE, |node| node.loss_per_mille));
         self.better_periods = if is_better { self.better_periods.saturating_add(1) } else { 0 };
-        let slow_links = self.slow_links(peers, sync_ms.is_some());
+        let slow_links = self.slow_links(peers, sync_ms.is_some(), can_be_spared);
         let (found, penalty) = match found.or(slow_links) {
             _ if self.is_paused(peers) => {
                 (Some(Symptom::StarvedOfCpu), Penalty::Absence(usize::MAX))
@@ -321,7 +321,12 @@ impl Health {
     }
 
     /// The symptom, if its links have long been far slower than its peers', and nothing else explains that.
-    fn slow_links(&mut self, peers: &[HealthReport], is_in_use: bool) -> Option<Symptom> {
+    fn slow_links(
+        &mut self,
+        peers: &[HealthReport],
+        is_in_use: bool,
+        can_be_spared: bool,
+    ) -> Option<Symptom> {
         let reading = self.round_trips.end_period();
         self.vitals.round_trip_ms = reading.round_trip_ms;
         self.slow_suspect = reading.suspect.filter(|_| is_in_use);
@@ -334,7 +339,7 @@ impl Health {
             return known.filter(|_| is_slow);
         }
         let periods = if self.load.is_busy() { BUSY_SLOW_LINK_PERIODS } else { SLOW_LINK_PERIODS };
-        (self.slow_link_periods >= periods && can_take_over(peers))
+        (self.slow_link_periods >= periods && can_be_spared)
             .then_some(Symptom::SlowLinks(reading.round_trip_ms))
     }
 
