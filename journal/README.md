@@ -88,6 +88,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 
 | Page | Decision | What settled it |
 | --- | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | Every process times each phase of a record's way. | The p50 is three commits and their beats. The p99 is the disk's slow spells, which a plain writer meets too. |
 | [commit-path](commit-path.md) | A node sends before it applies, and writes jobs' input with direct I/O. | The p50 fell from 36.9 to 19.3 ms, of which the cached write-ahead log gives back about 3. |
 | [direct-wal](direct-wal.md) | A direct write-ahead log and io_uring are still an option, and are meant to become the default. | They save a fifth of the CPU. Takeovers take twice as long, unless the log is read back into the page cache. |
 | [log-threads](log-threads.md) | Leaders pace their rounds, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
