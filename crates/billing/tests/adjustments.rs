@@ -183,6 +183,28 @@ fn an_upgrade_cannot_take_the_stream_away_or_give_it_a_second_use() {
 }
 
 #[test]
+fn a_replacement_writes_the_rejects_that_are_on_their_way_or_is_refused() {
+    for (seed, tasks) in (0..12).zip([1, 2, 5].into_iter().cycle()) {
+        let params = [(REFUNDS.0.into(), REFUNDS.1.into())].into();
+        let spec =
+            JobSpec { partitions: Some(3), tasks: Some(tasks), params, ..JobSpec::default() };
+        let mut job = Rehearsal::with(BILLING, &spec).unwrap();
+        job.set_log_time(NOW as i64);
+        let refusal = job.replace_with(BILLING, &Default::default()).unwrap_err().to_string();
+        assert!(refusal.contains("must keep a call of `reject`"), "{refusal}");
+        let mut scheduler = Scheduler::new(job, seed, 100);
+        for number in 0..60 {
+            adjust(scheduler.job(), "r", &number.to_string(), -1);
+            scheduler.run(3);
+            if number == 30 {
+                scheduler.job().replace(BILLING).unwrap();
+            }
+        }
+        assert_eq!(column(scheduler.drained(), "rejects", "error").len(), 60, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_job_of_version_2_gains_them_and_takes_each_once_through_crashes_and_rescales() {
     for seed in 0..24 {
         let rng = &mut SmallRng::seed_from_u64(seed);
