@@ -94,9 +94,11 @@ impl<K: Data, V: Data> Expiring<K, V> {
     pub fn view(arena: Rc<RefCell<BlockStore>>) -> View {
         let codec = arena.borrow().codec.clone();
         Box::new(move |viewer| {
-            arena.borrow_mut().for_each(|Entry { key, form, value, expiry, .. }| {
+            let mut show = |Entry { key, form, value, expiry, .. }: Entry<'_>| {
                 viewer.show(&recall::<K>(key), Some(expiry), &codec.recall::<V>(form, value));
-            });
+            };
+            arena.borrow_mut().for_each_archived(&mut show);
+            arena.borrow_mut().for_each(show);
         })
     }
 

@@ -3,6 +3,7 @@
 //! A marker's position is above that of every input that it covers. So the markers at or below
 //! any position are a consistent cut: no task has seen an effect whose cause is outside it.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -36,6 +37,8 @@ pub struct StateQuery {
     pub stage: Option<String>,
     /// By default, a position above every commit that has been acknowledged.
     pub at: Option<Position>,
+    /// Whether to read archives too, which is done whole.
+    pub reads_archives: bool,
 }
 
 impl StateQuery {
@@ -45,13 +48,16 @@ impl StateQuery {
 }
 
 /// What a stage's tasks had committed at a position.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct StateView {
     /// The position.
     #[serde(serialize_with = "as_text")]
     pub position: Position,
     /// By store, then by the key's text, shorter first.
     pub entries: Vec<StateEntry>,
+    /// The stores whose archives were not read, and may have more entries.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unread_archives: BTreeSet<String>,
 }
 
 /// One entry of a table, a window or a set of timers.
@@ -80,9 +86,11 @@ pub async fn state(
     if let Some(ancestry) = wiring.ancestry.as_ref().filter(|_| !job.is_on_duty(0)) {
         wiring = ancestry.old.clone();
     }
-    let mut view = StateView { position: Position::default(), entries: Vec::new() };
+    let mut view = StateView::default();
     for stage in choose_stages(&wiring, query)? {
+        let mut unread = view.unread_archives;
         view = read_stage(client, definition, &wiring, stage, query).await?;
+        view.unread_archives.append(&mut unread);
         if !view.entries.is_empty() || query.key.is_none() {
             break;
         }
@@ -106,10 +114,14 @@ async fn read_stage(
         let position = choose_position(&changelogs.concat(), query.at)?;
         let read = |index| read_task(client, definition, wiring, number, index, position, query);
         match try_join_all(tasks.clone().map(read)).await {
-            Ok(entries) => {
-                let mut entries: Vec<_> = entries.into_iter().flatten().collect();
-                entries.sort_by(|a, b| a.order().cmp(&b.order()));
-                return Ok(StateView { position, entries });
+            Ok(parts) => {
+                let mut view = StateView { position, ..StateView::default() };
+                for mut part in parts {
+                    view.entries.append(&mut part.entries);
+                    view.unread_archives.append(&mut part.unread_archives);
+                }
+                view.entries.sort_by(|a, b| a.order().cmp(&b.order()));
+                return Ok(view);
             }
             Err(InspectError::NotRetained { .. })
                 if query.at.is_none() && attempts.next().is_some() => {}
@@ -169,7 +181,7 @@ async fn read_task(
     index: u32,
     position: Position,
     query: &StateQuery,
-) -> Result<Vec<StateEntry>, InspectError> {
+) -> Result<StateView, InspectError> {
     let name = &wiring.job.plan.tasks[index as usize].name;
     let changelog = wiring.changelog(index);
     let begin = || Ok((Task::new(definition, wiring.clone(), index)?, 0));
@@ -198,6 +210,13 @@ async fn read_task(
     task.fetch_indexes();
     fetch_inherited(client, &mut task).await.map_err(explain)?;
     task.resume(0, None).map_err(explain)?;
+    let mut unread_archives = BTreeSet::new();
+    for (store, arena) in task.archived_stores(stage).into_iter().filter(|it| query.wants(it.0)) {
+        match query.reads_archives {
+            true => arena.borrow_mut().fetch_whole_archive(),
+            false => _ = unread_archives.insert(store.into()),
+        }
+    }
     task.load_all_state();
     fetch_inherited(client, &mut task).await.map_err(explain)?;
     let entry = |(store, (key, until_ms, value))| StateEntry {
@@ -208,7 +227,8 @@ async fn read_task(
         value,
     };
     let entries = task.view(stage, query.key.as_deref()).into_iter();
-    Ok(entries.filter(|(store, _)| query.wants(store)).map(entry).collect())
+    let entries = entries.filter(|(store, _)| query.wants(store)).map(entry).collect();
+    Ok(StateView { position, entries, unread_archives })
 }
 
 /// Gives a task that has replayed all of its changelog what it has asked for of its ancestors'.
@@ -225,12 +245,17 @@ async fn fetch_inherited(client: &Client, task: &mut Task) -> Result<(), TaskErr
         }
         Ok::<_, TaskError>((fetch, slices))
     };
-    let reads = Vec::from_iter(std::iter::from_fn(|| task.poll_fetch()).map(read));
-    let mut reads = futures::stream::iter(reads).buffered(READS_AT_ONCE);
-    while let Some((fetch, slices)) = reads.try_next().await? {
-        task.supply(fetch, &slices)?;
+    // The first page of an archive's segment names the others.
+    loop {
+        let reads = Vec::from_iter(std::iter::from_fn(|| task.poll_fetch()).map(&read));
+        if reads.is_empty() {
+            return Ok(());
+        }
+        let mut reads = futures::stream::iter(reads).buffered(READS_AT_ONCE);
+        while let Some((fetch, slices)) = reads.try_next().await? {
+            task.supply(fetch, &slices)?;
+        }
     }
-    Ok(())
 }
 
 async fn has_trimmed(client: &Client, changelog: Tag) -> Result<bool, Failure> {

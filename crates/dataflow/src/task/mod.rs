@@ -521,6 +521,20 @@ impl Task {
         entries
     }
 
+    /// Those of a stage's stores whose archives have entries, each after its name.
+    pub(crate) fn archived_stores(&self, stage: usize) -> Vec<(&str, &crate::api::SharedArena)> {
+        let mut found = Vec::new();
+        for graph in self.lanes.iter().filter(|it| it.stage == stage).map(|it| &it.graph) {
+            for (_, arena) in graph.archives.iter().filter(|it| it.1.borrow().archived_bytes() > 0)
+            {
+                let is_it = |it: &_| std::ptr::addr_eq(Rc::as_ptr(it), Rc::as_ptr(arena));
+                let host = graph.stores.iter().find(|it| it.parts().any(is_it));
+                found.extend(host.map(|it| (it.name.as_str(), arena)));
+            }
+        }
+        found
+    }
+
     /// The record that was being processed when the task failed, and how to say so.
     pub fn culprit(&self) -> Option<(Origin, String)> {
         let origin = self.step.origin?;

@@ -3,7 +3,6 @@
 use anyhow::{anyhow, bail};
 use serde_json::value::{RawValue, to_raw_value};
 use tagline_dataflow::inspect::{StateEntry, StateView};
-use tagline_log::Position;
 use tagline_metadata::protocol::{Reply, Request, decode, encode};
 use tagline_metadata::{Admin, LookupReply, LookupRequest, LookupResult, LookupSubject};
 
@@ -37,7 +36,7 @@ async fn gather(
     key: &str,
     get: impl AsyncFn(&str, &str) -> Option<LookupResult>,
 ) -> Option<StateView> {
-    let mut view = StateView { position: Position::default(), entries: Vec::new() };
+    let mut view = StateView::default();
     // A string may be typed with the quotes that `job state` shows it in.
     let unquoted = serde_json::from_str::<String>(key).ok();
     let keys = [key].into_iter().chain(unquoted.as_deref());
@@ -88,6 +87,8 @@ async fn get(
 
 #[cfg(test)]
 mod tests {
+    use tagline_log::Position;
+
     use super::*;
 
     #[tokio::test]

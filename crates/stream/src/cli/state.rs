@@ -25,6 +25,9 @@ pub struct StateArgs {
     /// As of this position, such as one that `tagline log explain` gave [default: now]
     #[arg(long, value_name = "POSITION")]
     at: Option<Position>,
+    /// Also show archived entries. That reads whole archives into memory, so name one with --state
+    #[arg(long)]
+    archived: bool,
     /// Print a JSON object
     #[arg(long)]
     json: bool,
@@ -38,7 +41,7 @@ impl StateArgs {
         definitions: &[Definition],
         find_normalizer: FindKeyNormalizer,
     ) -> anyhow::Result<String> {
-        let Self { name, mut key, state, stage, at, json } = self;
+        let Self { name, mut key, state, stage, at, archived, json } = self;
         let catalog = admin.catalog().await?;
         let Some(job) = catalog.job(&name) else {
             return Err(admin.job_not_found(&name).await.into());
@@ -65,7 +68,7 @@ impl StateArgs {
                 Err(_) => {}
             }
         }
-        if let (Some(key), None, None) = (&key, &stage, at)
+        if let (Some(key), None, None, false) = (&key, &stage, at, archived)
             && (state.is_some() || find(Some(code.version)).is_none())
             && !tables.is_empty()
             && let Some(view) = look_up(admin, &name, &tables, key).await
@@ -77,7 +80,7 @@ impl StateArgs {
         let definition = definition.with_context(|| {
             format!("this program lacks {code}; run `PROGRAM state {name}` with one that has it")
         })?;
-        let query = StateQuery { key, store: state, stage, at };
+        let query = StateQuery { key, store: state, stage, at, reads_archives: archived };
         render(&name, &inspect::state(admin.client(), &definition, job, &query).await?, json)
     }
 }
@@ -93,5 +96,11 @@ fn render(job: &str, view: &StateView, json: bool) -> anyhow::Result<String> {
         let whose = task.as_ref().map(|task| format!("  ({task}{until})")).unwrap_or_default();
         text += &format!("\n{store}[{key}] = {value}{whose}");
     }
-    Ok(if view.entries.is_empty() { text + "\nno entries" } else { text })
+    if view.entries.is_empty() {
+        text += "\nno entries";
+    }
+    for store in &view.unread_archives {
+        text += &format!("\n{store} has an archive too, which --archived shows");
+    }
+    Ok(text)
 }

@@ -184,6 +184,18 @@ impl BlockStore {
         archive.directory.iter().for_each(|it| _ = archive.pages.request_listed(it.head(), None));
     }
 
+    /// Visits the archived entries that are still held, once [all pages](BlockStore::fetch_whole_archive) have been fetched.
+    pub(crate) fn for_each_archived(&mut self, mut visit: impl FnMut(Entry<'_>)) {
+        let (archive, cutoff) = (self.archive.as_deref_mut(), self.clocks.cutoff);
+        let Some(Archive { directory, pages, keeps_all_pages: true, .. }) = archive else { return };
+        for head in directory.iter().map(Segment::head) {
+            for address in pages.listed(head, None) {
+                let entries = entries_of(pages.read(address), None);
+                entries.filter(|it| cutoff.holds(it.expiry, it.born)).for_each(&mut visit);
+            }
+        }
+    }
+
     /// The next page that it wants read.
     pub(crate) fn poll_page_fetch(&mut self) -> Option<(Tag, Stamp)> {
         self.archive.as_mut()?.pages.poll_fetch()
