@@ -23,6 +23,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [sql-plans-of-earlier-releases](sql-plans-of-earlier-releases.md) | Old SQL plans get the corrected functions wherever no state depends on the former ones. | Converting their stored rows was not built. |
 | [sql-against-flink](sql-against-flink.md) | Generated expressions are compared with Flink's recorded answers. | Fixing differences one report at a time had left eleven more. |
 | [sql-for-pacing](sql-for-pacing.md) | Nested values are canonical JSON. Windows with an offset, a zone or steps have an operator of their own. | A new kind of value would have changed every job's stored state. |
+| [sql-state-ttl](sql-state-ttl.md) | SQL's state expires by logged times, and rows wait so that their order is fixed. | Rows that came as they arrived would have expired a key in one run and not in another. |
 | [two-running-formats](two-running-formats.md) | A build opens every release's data, and runs beside only the one before it. | 29 branches kept the faults of format 20 alive. |
 | [ci-queue](ci-queue.md) | CI is one queue, and its seeds follow from the code. | It took 36 minutes, and one change of timing in seven failed it by chance. |
 | [refused-on-another-machine](refused-on-another-machine.md) | A worker starts at once, queues of calls are long, and CI reports on its machine. | A commit that had passed CI failed it elsewhere. |

@@ -27,7 +27,7 @@ In UTC an instant is a plain timestamp, so existing plans stay the same. The zon
 
 Rows wait in a sorted list for the watermark, and a timer takes 32 steps at a time. A frame retracts its oldest row from the same accumulators that `GROUP BY` has, so a row costs the same whatever the frame's length.
 
-`IN` is a join with the subquery's distinct rows. `NOT IN` needs a second join for SQL's rule about nulls, with all rows under one key, as in Flink. That came second at first, where it had to index its rows for retractions.
+`IN` is a join that counts the subquery's equal rows as one. `NOT IN` needs a second join for SQL's rule about nulls, with all rows under one key, as in Flink. That came second at first, where it had to index its rows for retractions.
 With one hot key, 2,000 and 20,000 rows logged 125 and 250 bytes each, and 200,000 logged 426. The other join's index still grows so for a hot key.
 
 ## Against Flink

@@ -11,7 +11,7 @@ use tagline_stream::{JobSpec, Params, PlanError, Rehearsal, Time, millis};
 use crate::bind::{Column, Order};
 use crate::expr::Expr;
 use crate::plan::{Node, Operator, Plan, Table};
-use crate::run::{BATCH_PARAM, END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM};
+use crate::run::{BATCH_PARAM, END_HEADER, LOCAL, LOCAL_OUTPUT, PLAN_PARAM, TTL_PARAM};
 use crate::value::json::{Field, RowWriter};
 use crate::value::{Row, cast};
 
@@ -54,11 +54,12 @@ impl Select {
                 is_required: false,
             });
         }
-        let holds = ["grace", "horizon"].into_iter().filter_map(|name| {
+        let holds = ["grace", "horizon", TTL_PARAM].into_iter().filter_map(|name| {
             let value = if is_batch { ENDLESS_GRACE } else { settings.get(name)? };
             Some((name.into(), value.into()))
         });
-        Self { plan, fields, order, holds: holds.collect(), is_batch }
+        let holds = holds.filter(|it: &(String, _)| it.0 != TTL_PARAM || plan.expires).collect();
+        Self { plan, fields, order, holds, is_batch }
     }
 
     /// The streams that it reads.

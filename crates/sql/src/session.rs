@@ -1,6 +1,7 @@
 //! A session: the tables that it has been told of, its settings, and what each statement asks for.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use sqlparser::ast::{Ident, Query};
 use sqlparser::tokenizer::Span;
@@ -14,7 +15,7 @@ use crate::local::Select;
 use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
 use crate::plan::{FormerPlans, FormerResults, Node, Operator, Plan, Table, Version, Windows};
 use crate::run::binary::{FORMAT_PARAM, KEY_FORMAT_PARAM};
-use crate::run::{PLAN_PARAM, QUERY_PARAM};
+use crate::run::{PLAN_PARAM, QUERY_PARAM, TTL_PARAM};
 use crate::value::Zone;
 
 /// The parser's trees are as deep as a statement is long, and it walks them by recursion.
@@ -24,6 +25,8 @@ const MAX_SHOWN_CHARS: usize = 10_000;
 const UNKNOWN_FIRST_ROWS: &str = "the first rows by PROCTIME() cannot be told if the query also goes by their table's \
      WATERMARK, or behind the top-N of a window. Add a second column to ORDER BY, which makes it a result that changes";
 const UNKNOWN_ARRIVAL: &str = "OVER cannot go by PROCTIME() if the query also goes by its table's WATERMARK. Order by that instead";
+const TWO_TIMES: &str = "state cannot expire in a query that goes by the WATERMARK of some of its tables and not of others. \
+     Make two jobs of it, or SET 'table.exec.state.ttl' = '0'";
 
 /// What the caller of [`Session::prepare`] is to do.
 pub enum Action {
@@ -103,6 +106,8 @@ pub struct Session {
     standbys: Option<u32>,
     taken_over: Vec<String>,
     is_batch: bool,
+    /// After how long state expires, if it does.
+    ttl: Option<Duration>,
     /// There is none for UTC.
     zone: Option<Zone>,
     /// By the names of streams.
@@ -237,6 +242,14 @@ impl Session {
                 Ok(_) => _ = self.spec.params.insert(name, value),
                 Err(_) => return refuse(span, format!("'{name}' takes a time such as '10m'")),
             },
+            // As in Flink, a bare number is milliseconds, and zero turns it off.
+            "table.exec.state.ttl" => {
+                let ttl = value.trim().parse().map(Duration::from_millis);
+                match ttl.or_else(|_| humantime::parse_duration(&value)) {
+                    Ok(ttl) => self.ttl = Some(ttl).filter(|it| it.as_millis() > 0),
+                    Err(_) => return refuse(span, format!("'{name}' takes a time such as '36h'")),
+                }
+            }
             "table.local-time-zone" => {
                 let zone = Zone::named(&value).map_err(|why| SqlError::new(span, why))?;
                 let zone = Some(zone).filter(|it| !it.is_utc());
@@ -256,11 +269,22 @@ impl Session {
             _ => {
                 return refuse(
                     span,
-                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'take-over', 'grace', 'horizon', 'marker-interval', 'table.local-time-zone' and 'execution.runtime-mode'",
+                    "the settings are 'pipeline.name', 'tasks', 'partitions', 'standbys', 'take-over', 'grace', 'horizon', 'marker-interval', 'table.exec.state.ttl', 'table.local-time-zone' and 'execution.runtime-mode'",
                 );
             }
         }
         Ok(())
+    }
+
+    /// The settings that are parameters of the job with this plan.
+    fn params_for(&self, plan: &Plan) -> tagline_stream::Params {
+        let ttl = self.ttl.filter(|_| plan.expires).map(humantime::format_duration);
+        self.spec
+            .params
+            .clone()
+            .into_iter()
+            .chain(ttl.map(|it| (TTL_PARAM.into(), it.to_string())))
+            .collect()
     }
 
     fn query(
@@ -277,9 +301,11 @@ impl Session {
             (rows, order) => (order.apply(rows, &query)?, Order::default()),
         };
         let plan = |root, sink, job: &str| {
-            let plan = plan(root, sink, job, span)?;
+            let mut plan = plan(root, sink, job, span)?;
+            plan.expires = self.ttl.is_some() && !self.is_batch && plan.can_expire();
             match plan.root.guesses_first_rows() && self.version > Version::First {
                 true => refuse(span, UNKNOWN_FIRST_ROWS),
+                false if plan.expires_by_two_times() => refuse(span, TWO_TIMES),
                 false if plan.root.lacks_order_of_arrival() => refuse(span, UNKNOWN_ARRIVAL),
                 false if !plan.fits(self.version) => {
                     refuse(span, "earlier releases could not run this query")
@@ -304,8 +330,8 @@ impl Session {
             return Ok(if is_explained {
                 explained(&plan)
             } else {
-                let select =
-                    Select::new(plan, &result.columns, order, &self.spec.params, self.is_batch);
+                let settings = self.params_for(&plan);
+                let select = Select::new(plan, &result.columns, order, &settings, self.is_batch);
                 Action::Select(Box::new(select))
             });
         };
@@ -339,6 +365,7 @@ impl Session {
         let standbys = self.standbys;
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
+        spec.params = self.params_for(&plan);
         spec.params.insert(PLAN_PARAM.into(), plan.to_stored(self.version));
         let formats =
             [(FORMAT_PARAM, plan.sink.format), (KEY_FORMAT_PARAM, plan.sink.key_encoding)];
@@ -392,7 +419,14 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
         |it: &&Node| matches!(it.operator, Operator::WindowAggregate(Windows::Sessions { .. }, _));
     let closes_sessions_at_once = root.all().iter().any(is_session);
     let rejects = format!("{job}-rejects");
-    let plan = Plan { root, sink, rejects, rekeys_in_order: false, closes_sessions_at_once };
+    let plan = Plan {
+        root,
+        sink,
+        rejects,
+        rekeys_in_order: false,
+        closes_sessions_at_once,
+        expires: false,
+    };
     Ok(Plan { rekeys_in_order: plan.rekeys_table(), ..plan })
 }
 

@@ -68,7 +68,11 @@ impl Joined {
             None if key_count == 0 => {
                 return refuse(span, "a join needs an equality between its two sides");
             }
-            None => Operator::Join(Join { is_outer, condition: Function::And.of(rest) }),
+            None => Operator::Join(Join {
+                is_outer,
+                condition: Function::And.of(rest),
+                has_right_set: false,
+            }),
         };
         Ok(Node { operator, inputs, keys: key_count, width: columns.len() }.filter(afterwards))
     }

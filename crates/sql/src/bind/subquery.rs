@@ -122,11 +122,18 @@ fn with_partner(rows: Node, keys: Vec<Expr>, set: Node, has_partner: bool) -> No
         Vec::from_iter(keys.iter().map(|it| Function::Not.of([is_null(it.clone())])))
     };
     let all = Vec::from_iter((0..count).map(Expr::Column));
-    let set = set.filter(given(&all)).then(Operator::Aggregate(Vec::new()), count, count);
+    let (mut set, has_right_set) = (set.clone().filter(given(&all)), !set.is_updating());
+    if !has_right_set {
+        set = set.then(Operator::Aggregate(Vec::new()), count, count);
+    }
     let rows = rows.filter(if has_partner { given(&keys) } else { Vec::new() });
     let inputs =
         vec![rows.append(keys), set.project([Expr::TRUE].into_iter().chain(all).collect())];
-    let operator = Operator::Join(Join { is_outer: [!has_partner, false], condition: Expr::TRUE });
+    let operator = Operator::Join(Join {
+        is_outer: [!has_partner, false],
+        condition: Expr::TRUE,
+        has_right_set,
+    });
     let joined = Node { operator, inputs, keys: count, width: width + 1 };
     let lacks_partner = (!has_partner).then(|| is_null(Expr::Column(width)));
     joined.filter(Vec::from_iter(lacks_partner)).project((0..width).map(Expr::Column).collect())

@@ -26,6 +26,9 @@ impl Plan {
 
     /// A sentence for each piece of state that has no bound.
     pub fn unbounded_state(&self) -> Vec<String> {
+        if self.expires {
+            return Vec::new();
+        }
         let kept = |node: &Node| match &node.operator {
             Operator::Aggregate(all) if all.iter().any(|it| it.is_distinct) => {
                 Some("DISTINCT in an aggregate without a window keeps every value")

@@ -18,7 +18,7 @@ impl Node {
         });
     }
 
-    fn streams_by_event_time(&self) -> BTreeSet<String> {
+    pub(super) fn streams_by_event_time(&self) -> BTreeSet<String> {
         let tables = self.all().into_iter().filter(|it| it.goes_by_time()).flat_map(Self::tables);
         tables.filter(|it| it.watermark.is_some()).map(|it| it.stream.clone()).collect()
     }

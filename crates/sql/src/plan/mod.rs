@@ -4,6 +4,7 @@
 //! any other change needs a new version of [`StoredPlan`].
 
 mod calendar;
+mod expiry;
 mod explain;
 mod first_rows;
 mod former;
@@ -41,6 +42,9 @@ pub(crate) struct Plan {
     /// Whether it has sessions, and gives each at its end. Plans of the first version wait up to a quarter of the gap.
     #[serde(skip)]
     pub closes_sessions_at_once: bool,
+    /// Whether it lets [state](Node::can_expire) go after a time, which is a parameter of its job.
+    #[serde(with = "FieldSince::<22>")]
+    pub expires: bool,
 }
 
 /// An operator with all that feeds it.
@@ -168,6 +172,9 @@ pub(crate) struct Join {
     pub is_outer: [bool; 2],
     /// What must hold for a pair, besides equal keys.
     pub condition: Expr,
+    /// Whether the right side only grows, and a key's rows there are all alike and count as one.
+    #[serde(with = "FieldSince::<22>")]
+    pub has_right_set: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

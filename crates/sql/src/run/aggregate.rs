@@ -3,6 +3,7 @@
 use tagline_stream::{Keyed, Out, Process, Stream, Table};
 
 use super::conversion::{Conversion, Switch};
+use super::expiry::{KeyExpiry, timer_time};
 use super::flow::{Change, ChangeMode, Changes, replacement};
 use super::groups::{Accumulating, Group};
 use super::input::{KeySplitter, KeyedUpdate};
@@ -18,10 +19,11 @@ pub(super) fn run(
 ) -> Stream<Changes> {
     input.process(|state| {
         let (accumulating, groups) =
-            Accumulating::new(state, aggregates, mode.takes_retractions, name);
+            Accumulating::new(state, aggregates, mode.takes_retractions, mode.ttl, name);
         Grouping {
             accumulating,
             groups: groups.on_demand(),
+            expiry: KeyExpiry::new(state, name, mode.ttl),
             mode,
             key_values: Row::new(),
             splitter,
@@ -48,6 +50,7 @@ impl Group {
 struct Grouping {
     accumulating: Accumulating,
     groups: Table<GroupKey, Group>,
+    expiry: KeyExpiry<GroupKey>,
     mode: ChangeMode,
     /// Those of the key that is being handled.
     key_values: Row,
@@ -65,7 +68,12 @@ impl Process for Grouping {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
-        let Self { accumulating, groups, mode, key_values, conversion, .. } = self;
+        let Self { accumulating, groups, expiry, mode, key_values, conversion, .. } = self;
+        let now = out.time();
+        accumulating.expire(key, now);
+        if expiry.expires(key, now) {
+            groups.remove(key);
+        }
         let era = conversion.era(key, || groups.get(key).is_some());
         // A key that is a record's text has left its values in the rows.
         key_values.clear();
@@ -76,8 +84,18 @@ impl Process for Grouping {
         let mut group = groups.entry(key);
         let needs_old = !mode.gives_upserts || mode.takes_retractions;
         let old = needs_old.then(|| group.row(key_values, &accumulating.aggregates)).flatten();
-        update
-            .for_each(|Change { row, weight, .. }| accumulating.add(key, &mut group, &row, weight));
+        // A DISTINCT of rows that only grow gives each once, so it must not outlast the state that this has led to.
+        let renews =
+            expiry.is_on() && (mode.takes_retractions || !accumulating.aggregates.is_empty());
+        if renews || group.rows == 0 {
+            expiry.touch(key, now);
+        }
+        update.for_each(|Change { row, weight, .. }| {
+            // A group that has expired lacks the rows that are retracted.
+            if weight > 0 || group.rows > 0 || !expiry.is_on() {
+                accumulating.add(key, &mut group, &row, weight, now);
+            }
+        });
         let new = group.row(key_values, &accumulating.aggregates);
         drop(group);
         conversion.forget_unless(key, || new.is_some());
@@ -85,7 +103,18 @@ impl Process for Grouping {
             groups.remove(key);
         }
         let old = old.filter(|_| !mode.gives_upserts || new.is_none());
-        replacement(old, new, era).into_iter().for_each(|changes| out.emit(changes));
+        replacement(old, new, era, renews).into_iter().for_each(|changes| out.emit(changes));
+    }
+
+    fn prefetch_timer(&mut self, key: &GroupKey) {
+        self.groups.prefetch(key);
+    }
+
+    fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {
+        self.accumulating.expire_at_timer(key, timer_time(out));
+        if self.expiry.expires_at_timer(key, timer_time(out)) {
+            self.groups.remove(key);
+        }
     }
 
     fn has_background_work(&mut self) -> bool {

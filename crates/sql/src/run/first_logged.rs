@@ -2,19 +2,20 @@
 
 use tagline_stream::{Out, Process, SortedLists, Table, Time, Timers};
 
+use super::expiry::{KeyExpiry, Ttl};
 use super::flow::Flow;
 use super::input::KeyedRows;
 use crate::value::{GroupKey, PackedRow, Row, Value};
 
 /// Its own rows have `width` columns, of which the last is their number.
-pub(super) fn run(rows: KeyedRows, limit: usize, width: usize, name: &str) -> Flow {
+pub(super) fn run(rows: KeyedRows, limit: usize, width: usize, ttl: Ttl, name: &str) -> Flow {
     let first = rows.ahead().process(|state| {
         state.divide_by_key();
-        let given = state.table(name);
+        let (given, expiry) = (state.table(name), KeyExpiry::new(state, name, ttl));
         let (waiting, timers) = state.in_transit(|state| {
             (state.sorted_lists(&format!("{name} waiting")), state.timers(&format!("{name} waits")))
         });
-        FirstLogged { limit, width, given, waiting, timers }
+        FirstLogged { limit, width, given, expiry, waiting, timers }
     });
     Flow::Rows(first.unordered())
 }
@@ -24,6 +25,7 @@ struct FirstLogged {
     width: usize,
     /// How many rows each key has given.
     given: Table<GroupKey, usize>,
+    expiry: KeyExpiry<GroupKey>,
     /// The earliest of its other rows, as many as it may still give.
     waiting: SortedLists<GroupKey, (Time, PackedRow)>,
     timers: Timers<GroupKey>,
@@ -39,6 +41,9 @@ impl Process for FirstLogged {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, row): Self::In, out: &mut Out<'_, Row>) {
+        if self.expiry.expires(key, out.time()) {
+            self.given.remove(key);
+        }
         let (left, time) = (self.limit - self.given.get(key).map_or(0, |it| *it), out.time());
         if left > 0
             && self.waiting.insert_among_first(key, left, (time, row), |it, new| it.0 <= new.0)
@@ -56,9 +61,13 @@ impl Process for FirstLogged {
         for (time, row) in self.waiting.first(key, count).into_iter().filter(|it| it.0 <= now) {
             self.waiting.remove(key, |it| it.0.cmp(&time));
             let (mut number, mut row) = (self.given.entry(key), row.unpack(self.width));
+            self.expiry.touch(key, time);
             *number += 1;
             row.push(Value::Integer(*number as i64));
             out.emit(row);
+        }
+        if self.expiry.expires_at_timer(key, now + 1) {
+            self.given.remove(key);
         }
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{SortedLists, Stream};
 
 use super::conversion::Era;
+use super::expiry::Ttl;
 use crate::value::{GroupKey, PackedRow, Row};
 
 /// A row that is added, with a weight of 1, or retracted, with -1.
@@ -44,17 +45,24 @@ impl Change<PackedRow> {
 /// Changes that take effect together, so that an update is not seen as a deletion and an insertion.
 pub(super) type Changes<T = Row> = Vec<Change<T>>;
 
-/// Which changes an operator takes and gives.
+/// Which changes an operator takes and gives, and how long it remembers them.
 #[derive(Clone, Copy)]
 pub(super) struct ChangeMode {
     pub takes_retractions: bool,
     /// Whether a new row replaces that of its [key](crate::plan::UpsertKey), which need not be retracted first.
     pub gives_upserts: bool,
+    pub ttl: Ttl,
 }
 
-/// The changes that turn `old` into `new`.
-pub(super) fn replacement(old: Option<Row>, new: Option<Row>, era: Era) -> Option<Changes> {
-    let is_changed = old != new;
+/// The changes that turn `old` into `new`. A row that stays the same is given again if it `renews` the state that it
+/// has led to, which would otherwise expire before its own.
+pub(super) fn replacement(
+    old: Option<Row>,
+    new: Option<Row>,
+    era: Era,
+    renews: bool,
+) -> Option<Changes> {
+    let is_changed = old != new || renews && new.is_some();
     let changes = [(old, -1), (new, 1)]
         .into_iter()
         .filter_map(|(row, weight)| Some(Change { row: row?, weight, era }));

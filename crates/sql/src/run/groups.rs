@@ -1,9 +1,10 @@
 //! The running aggregates of each key's rows, which may be retracted.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{SortedLists, State, Table};
+use tagline_stream::{SortedLists, State, Table, Time};
 
 use super::accumulator::Accumulator;
+use super::expiry::{RowExpiry, Ttl};
 use super::flow::Change;
 use crate::plan::{Aggregate, AggregateFunction};
 use crate::value::{GroupKey, PackedRow, Value};
@@ -30,6 +31,8 @@ pub(super) struct Accumulating {
     /// All values of each extreme that can be retracted, best first.
     candidates: Vec<Option<SortedLists<GroupKey, PackedRow>>>,
     takes_retractions: bool,
+    /// For the values in either.
+    expiry: RowExpiry<GroupKey, PackedRow>,
 }
 
 impl Accumulating {
@@ -38,6 +41,7 @@ impl Accumulating {
         state: &mut State<GroupKey>,
         aggregates: Vec<Aggregate>,
         takes_retractions: bool,
+        ttl: Ttl,
         name: &str,
     ) -> (Self, Table<GroupKey, Group>) {
         let candidates = Vec::from_iter(aggregates.iter().enumerate().map(|(at, aggregate)| {
@@ -50,18 +54,31 @@ impl Accumulating {
         let distinct = state.table(&distinct_name);
         state.divide_by_key();
         state.divide_by(&distinct_name, |(key, _): (GroupKey, PackedRow)| key);
-        (Self { aggregates, distinct, candidates, takes_retractions }, groups)
+        let has_values =
+            aggregates.iter().any(|it| it.is_distinct) || candidates.iter().any(Option::is_some);
+        let expiry = RowExpiry::new(state, name, ttl.filter(|_| has_values));
+        (Self { aggregates, distinct, candidates, takes_retractions, expiry }, groups)
     }
 
     /// Adds or retracts a row that starts with the aggregates' arguments.
     #[inline]
-    pub fn add(&mut self, key: &GroupKey, group: &mut Group, row: &PackedRow, weight: i8) {
+    pub fn add(
+        &mut self,
+        key: &GroupKey,
+        group: &mut Group,
+        row: &PackedRow,
+        weight: i8,
+        now: Time,
+    ) {
         group.accumulators.resize_with(self.aggregates.len(), Accumulator::default);
         group.rows += i64::from(weight);
         for (at, value) in (0..self.aggregates.len()).zip(row.values()).filter(|it| !it.1.is_null())
         {
             let Aggregate { function, is_distinct } = self.aggregates[at];
-            if let Some(candidates) = &mut self.candidates[at] {
+            let is_kept = is_distinct || self.candidates[at].is_some();
+            if is_kept && !self.expiry.admit(key, || numbered(at, &value), weight, now) {
+                continue;
+            } else if let Some(candidates) = &mut self.candidates[at] {
                 Change::new(PackedRow::new(&[value]), weight).apply(
                     candidates,
                     key,
@@ -72,6 +89,29 @@ impl Accumulating {
             } else if !is_distinct || self.comes_or_goes(key, at, &value, weight) {
                 group.accumulators[at].add(function, value, weight);
             }
+        }
+    }
+
+    /// Lets the values go that have expired. Their groups' results stay as they are.
+    #[inline]
+    pub fn expire(&mut self, key: &GroupKey, now: Time) {
+        let expired = self.expiry.expire(key, now);
+        expired.into_iter().for_each(|it| self.forget(key, it));
+    }
+
+    pub fn expire_at_timer(&mut self, key: &GroupKey, now: Time) {
+        let expired = self.expiry.expire_at_timer(key, now);
+        expired.into_iter().for_each(|it| self.forget(key, it));
+    }
+
+    fn forget(&mut self, key: &GroupKey, (numbered, count): (PackedRow, usize)) {
+        let Value::Integer(at) = numbered.get(0) else { unreachable!("it is numbered") };
+        let (function, value) =
+            (self.aggregates[at as usize].function, PackedRow::new(&[numbered.get(1)]));
+        match &mut self.candidates[at as usize] {
+            Some(all) => (0..count)
+                .for_each(|_| Change::new(value.clone(), -1).apply(all, key, order_for(function))),
+            None => _ = self.distinct.remove(&(key.clone(), numbered)),
         }
     }
 
@@ -90,7 +130,7 @@ impl Accumulating {
 }
 
 /// The number of an aggregate, and one of its values.
-pub(super) fn numbered(aggregate: usize, value: &Value) -> PackedRow {
+fn numbered(aggregate: usize, value: &Value) -> PackedRow {
     let mut both = PackedRow::new(&[Value::Integer(aggregate as i64)]);
     both.push(value);
     both

@@ -36,10 +36,10 @@ pub(super) struct Choices {
 
 /// The operators of a plan that has this `root`, and whose job was built with these choices.
 pub(super) fn operators(plan: &Plan, root: &Node, choices: &Choices) -> Vec<OperatorIdentity> {
-    let mut finder = Finder { choices, found: Vec::new() };
+    let mut finder = Finder { choices, expires: plan.expires, found: Vec::new() };
     let (table, mut last) = (&plan.sink, OperatorIdentity::default());
     let key = Vec::from_iter(table.primary_key.iter().map(|&it| &table.columns[it].0));
-    let shown = format!("{:?}", (&table.stream, key, table.key_format));
+    let shown = format!("{:?}", (&table.stream, key, table.key_format, plan.expires));
     if root.is_updating() && plan.upsert_key().is_none() {
         // The sink itself then takes retractions.
         let changes = finder.add_changes(root, &mut last);
@@ -66,6 +66,8 @@ fn source_of(node: &Node) -> &Node {
 
 struct Finder<'a> {
     choices: &'a Choices,
+    /// State that expires has the times at which it was written, and other state lacks them.
+    expires: bool,
     found: Vec<OperatorIdentity>,
 }
 
@@ -112,6 +114,7 @@ impl Finder<'_> {
             operator.names.push(name);
         }
         let record_keys = self.choices.record_keys.as_ref().filter(|it| std::ptr::eq(it.0, node));
+        inputs.extend((self.expires && node.can_expire()).then(|| digest("expires")));
         match &node.operator {
             // It keeps the table's versions, whatever it does with them.
             Operator::Lookup(lookup) if !node.is_updating() => {

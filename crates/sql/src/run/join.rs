@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{AsOf, Either, Keyed, Out, Process, Stream, Time, Unfinished, VersionedTable};
 
 use super::conversion::{ByEra, Conversion, Era, Switch};
+use super::expiry::{RowExpiry, Ttl, timer_time};
 use super::flow::{Change, Changes, Flow};
-use super::input::{KeyedRows, KeyedUpdate};
+use super::input::{KeyedRows, KeyedUpdate, Update};
 use super::join_conversion::{KeyConversion, era_told_by};
 use super::kept_rows::{Kept, KeptRows};
 use super::rejects::Rejected;
 use crate::expr::Expr;
-use crate::plan::{Lookup, Node};
+use crate::plan::{Join, Lookup, Node};
 use crate::value::{GroupKey, PackedRow, Row, Value, text_bytes};
 
 /// An event that may make more pairs than this is handled in steps, between which the task can commit.
@@ -64,7 +65,7 @@ pub(super) fn look_up(
 
 pub(super) fn run(
     [left, right]: [Keyed<GroupKey, KeyedUpdate>; 2],
-    (node, is_outer): (&Node, [bool; 2]),
+    (node, &Join { is_outer, has_right_set, .. }, ttl): (&Node, &Join, Ttl),
     (condition, switch): (ByEra<Expr>, Option<Switch>),
     name: &str,
 ) -> Stream<Joined> {
@@ -73,11 +74,14 @@ pub(super) fn run(
     left.connect(right).process(|state| {
         state.divide_by_key();
         let names = ["left", "right"].map(|side| format!("{name} {side}"));
-        let sides = [0, 1].map(|side| KeptRows::new(state, &names[side], retracts[side]));
+        let sides =
+            [0, 1].map(|side| KeptRows::new(state, &names[side], retracts[side] || ttl.is_some()));
         Joining {
             pairer: Pairer { is_outer, condition, sides, widths, era: Era::Current },
             keys: node.keys,
             retracts,
+            has_right_set,
+            expiry: RowExpiry::new(state, name, ttl),
             unfinished: state.unfinished(&names[0]),
             converting: switch.is_some().then(|| state.unfinished(&names[0])),
             conversion: Conversion::new(state, &names[0], switch, false),
@@ -192,6 +196,9 @@ struct Joining {
     /// How many values a key has, and whether each side may retract rows.
     keys: usize,
     retracts: [bool; 2],
+    has_right_set: bool,
+    /// Each row comes with its side.
+    expiry: RowExpiry<GroupKey, (usize, PackedRow)>,
     /// It has at most one, since events come straight from a shuffle, and its lane takes none meanwhile.
     unfinished: Unfinished<Pairing>,
     converting: Option<Unfinished<KeyConversion>>,
@@ -201,6 +208,43 @@ struct Joining {
 fn emit(changes: Changes, out: &mut Out<'_, Joined>) {
     if !changes.is_empty() {
         out.emit(Either::Left(changes));
+    }
+}
+
+impl Joining {
+    fn forget(&mut self, key: &GroupKey, expired: Vec<((usize, PackedRow), usize)>) {
+        for ((side, row), count) in expired {
+            (0..count).for_each(|_| self.pairer.sides[side].retract(key, &row));
+        }
+    }
+
+    /// What is left of an update without the retractions of rows that have expired, and without rows that it only renews.
+    #[inline]
+    fn admit(&mut self, key: &GroupKey, side: usize, update: Update, now: Time) -> Option<Update> {
+        let expired = self.expiry.expire(key, now);
+        self.forget(key, expired);
+        let is_repeat =
+            self.has_right_set && side == 1 && !self.pairer.sides[1].rows.numbers(key).is_empty();
+        if !is_repeat && (!self.expiry.is_on() || key.has_null()) {
+            return Some(update);
+        }
+        let mut admit =
+            |row: &PackedRow, weight| self.expiry.admit(key, || (side, row.clone()), weight, now);
+        match update {
+            Update::Insert(row) => {
+                (admit(&row, (!is_repeat).into()) && !is_repeat).then_some(Update::Insert(row))
+            }
+            Update::Changes(mut changes) => {
+                if let [old, new] = &changes[..]
+                    && (old.weight, new.weight, &old.row) == (-1, 1, &new.row)
+                    && admit(&new.row, 0)
+                {
+                    return None;
+                }
+                changes.retain(|it| admit(&it.row, it.weight));
+                Some(Update::Changes(changes))
+            }
+        }
     }
 }
 
@@ -215,6 +259,7 @@ impl Process for Joining {
             Either::Left(changes) => (0, changes),
             Either::Right(changes) => (1, changes),
         };
+        let Some(update) = self.admit(key, side, update, out.time()) else { return };
         self.pairer.era = match self.converting.is_some() && key.has_null() {
             true if self.retracts[side] => era_told_by(key, self.keys),
             true => Era::Current,
@@ -235,6 +280,11 @@ impl Process for Joining {
         });
         self.conversion.forget_unless(key, || self.pairer.has_rows(key));
         emit(changes, out);
+    }
+
+    fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Joined>) {
+        let expired = self.expiry.expire_at_timer(key, timer_time(out));
+        self.forget(key, expired);
     }
 
     fn has_background_work(&mut self) -> bool {

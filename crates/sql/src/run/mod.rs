@@ -12,6 +12,7 @@ mod calendar;
 mod conversion;
 mod debezium;
 mod deduplication;
+mod expiry;
 mod first_logged;
 mod flow;
 mod groups;
@@ -39,13 +40,14 @@ mod window;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_stream::{Definition, Job, Sink};
+use tagline_stream::{Definition, Job, Sink, millis};
 
 pub use lookup_key::ResultKey;
 pub(crate) use scan::{BATCH_PARAM, END_HEADER};
 
 use self::calculation::Calculation;
 use self::conversion::{ByEra, Switch};
+use self::expiry::Ttl;
 use self::flow::{ChangeMode, Flow};
 use self::identity::Choices;
 use self::input::{Input, KeySplitter};
@@ -60,6 +62,8 @@ use crate::plan::{
 pub const PLAN_PARAM: &str = "plan";
 /// The parameter that has the statement which started a job. It is only for people to read.
 pub const QUERY_PARAM: &str = "sql";
+/// The parameter that has `table.exec.state.ttl`, in a job whose plan lets state expire.
+pub(crate) const TTL_PARAM: &str = "state-ttl";
 /// The output of a query that runs in the client.
 pub(crate) const LOCAL_OUTPUT: &str = "select.rows";
 const DEFAULT_GRACE: Duration = Duration::from_secs(3600);
@@ -67,14 +71,14 @@ const DEFAULT_HORIZON: Duration = Duration::from_secs(24 * 3600);
 
 /// The kind of job that `INSERT INTO` starts.
 pub const SQL: Definition = Definition::new("sql", |job| {
-    if let Some((plan, result)) = define(job, false) {
-        sink::write(result, &plan, binary::Formats::of(job));
+    if let Some((plan, result, ttl)) = define(job, false) {
+        sink::write(result, &plan, binary::Formats::of(job), ttl);
     }
 });
 
 /// Writes each change as it is, for the client to print.
 pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
-    if let Some((_, result)) = define(job, true) {
+    if let Some((_, result, _)) = define(job, true) {
         result.into_flow().into_changes().flat_map(|changes| changes).write(Sink::new(
             LOCAL_OUTPUT,
             |change, out| {
@@ -84,7 +88,7 @@ pub(crate) const LOCAL: Definition = Definition::new("select", |job| {
     }
 });
 
-fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input)> {
+fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     let stored = job.param(PLAN_PARAM, StoredPlan::default());
     let (version, plan) = (stored.version(), stored.plan?);
     if plan.closes_sessions_at_once {
@@ -99,6 +103,11 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input)> {
         job.horizon(horizon);
         job.adjustable("horizon");
     }
+    let ttl = plan.expires.then(|| {
+        let ttl = job.duration(TTL_PARAM, DEFAULT_HORIZON);
+        job.adjustable(TTL_PARAM);
+        millis(ttl).max(1)
+    });
     job.param(QUERY_PARAM, String::new());
     job.adjustable(QUERY_PARAM);
     let reads_schemas = binary::is_read(job, version);
@@ -115,15 +124,15 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input)> {
         root
     });
     let roots = Rc::new(roots);
-    let scans = Scans::new(job, roots.each_ref(), &switch, can_end, reads_schemas);
+    let scans = Scans::new(job, (&plan, ttl), roots.each_ref(), &switch, can_end, reads_schemas);
     let needs = Needs { is_on_time: false, eras: correction.is_some_and(|it| it.rewrites_upserts) };
-    let mut builder = Builder { scans, rejects, switch, choices: Choices::default() };
+    let mut builder = Builder { scans, rejects, switch, ttl, choices: Choices::default() };
     let result = builder.input(roots.each_ref(), needs, plan.upsert_key());
     let plan = Rc::new(plan);
     let (shared, choices) = (plan.clone(), builder.choices);
     // Nobody can tell whether a conversion has ended, so state counts as made by the former functions.
     job.identify_operators(move || identity::operators(&shared, &roots[0], &choices));
-    Some((plan, result))
+    Some((plan, result, ttl))
 }
 
 fn switch_for(job: &mut Job, correction: &Correction) -> Switch {
@@ -149,6 +158,7 @@ struct Builder {
     scans: Scans,
     rejects: Rejects,
     switch: Switch,
+    ttl: Ttl,
     choices: Choices,
 }
 
@@ -194,6 +204,7 @@ impl Builder {
         if splitter.writes_keys() {
             self.choices.record_keys = Some((nodes[0], format!("{parts:?}")));
         }
+        let ttl = self.ttl.filter(|_| node.can_expire());
         let mut input = |at: usize| {
             let needs =
                 Needs { is_on_time: needs.is_on_time || closes, eras: converts && passes(at) };
@@ -201,7 +212,7 @@ impl Builder {
         };
         let Node { keys, width, .. } = *node;
         let takes_retractions = node.inputs.iter().any(Node::is_updating);
-        let mode = ChangeMode { takes_retractions, gives_upserts: upsert.is_some() };
+        let mode = ChangeMode { takes_retractions, gives_upserts: upsert.is_some(), ttl };
         let changes = match node.operator.clone() {
             Operator::Scan(table) => {
                 return self.scans.take(&table, needs.is_on_time.then_some(&self.rejects));
@@ -217,7 +228,7 @@ impl Builder {
             Operator::Unnest(it) => return unnest::run(input(0), it, width),
             Operator::Over(it) => {
                 let rows = input(0).keyed_rows(keys);
-                return over::run(rows, it, width, &self.scans.next_name());
+                return over::run(rows, it, width, ttl, &self.scans.next_name());
             }
             Operator::WindowAggregate(windows, aggregates) => {
                 let rows = input(0).keyed_rows(keys);
@@ -259,7 +270,7 @@ impl Builder {
                 });
                 self.rejects.divert(join::run(
                     sides,
-                    (node, join.is_outer),
+                    (node, &join, ttl),
                     (condition, switch),
                     &self.scans.next_name(),
                 ))
@@ -274,6 +285,7 @@ impl Builder {
                     input(0).keyed_rows(keys),
                     top.limit,
                     width,
+                    ttl,
                     &self.scans.next_name(),
                 );
             }

@@ -5,6 +5,7 @@
 
 use tagline_stream::{Out, Process, Queues, SortedLists, Table, Time, Timers};
 
+use super::expiry::{KeyExpiry, Ttl};
 use super::flow::Flow;
 use super::groups::{Accumulating, Group};
 use super::input::KeyedRows;
@@ -15,7 +16,7 @@ use crate::value::{GroupKey, PackedRow, Row, Value};
 const STEPS_AT_ONCE: usize = 32;
 
 /// Its own rows have `width` columns.
-pub(super) fn run(rows: KeyedRows, over: Over, width: usize, name: &str) -> Flow {
+pub(super) fn run(rows: KeyedRows, over: Over, width: usize, ttl: Ttl, name: &str) -> Flow {
     let (mut aggregates, mut aggregated, mut lags) = (Vec::new(), Vec::new(), Vec::new());
     for (column, function) in over.functions {
         match function {
@@ -28,7 +29,8 @@ pub(super) fn run(rows: KeyedRows, over: Over, width: usize, name: &str) -> Flow
     }
     let is_bounded = !matches!(over.frame, Frame::Rows(None) | Frame::Range(None));
     let results = rows.ahead().process(|state| {
-        let (accumulating, groups) = Accumulating::new(state, aggregates, is_bounded, name);
+        let (accumulating, groups) =
+            Accumulating::new(state, aggregates, is_bounded, ttl.filter(|_| !is_bounded), name);
         let waiting = state.sorted_lists(&format!("{name} waiting"));
         let (peers, timers) =
             (state.queues(&format!("{name} peers")), state.timers(&format!("{name} waits")));
@@ -45,6 +47,7 @@ pub(super) fn run(rows: KeyedRows, over: Over, width: usize, name: &str) -> Flow
             framed: state.queues(&format!("{name} frame")),
             ends: state.timers(&format!("{name} ends")),
             earlier: state.queues(&format!("{name} earlier")),
+            expiry: KeyExpiry::new(state, name, ttl),
         }
     });
     Flow::Rows(results.unordered())
@@ -71,6 +74,7 @@ struct Framing {
     ends: Timers<GroupKey>,
     /// The arguments of `LAG` in the last rows.
     earlier: Queues<GroupKey, PackedRow>,
+    expiry: KeyExpiry<GroupKey>,
 }
 
 impl Framing {
@@ -99,11 +103,16 @@ impl Framing {
     }
 
     fn enter_frame(&mut self, key: &GroupKey, (time, row): &TimedRow) {
+        self.accumulating.expire(key, *time);
+        if self.expiry.expires(key, *time) {
+            self.forget(key);
+        }
+        self.expiry.touch(key, *time);
         if self.aggregated.is_empty() {
             return;
         }
         let args = PackedRow::new(&Row::from_iter(self.aggregated.iter().map(|&at| row.get(at))));
-        self.accumulating.add(key, &mut self.groups.entry(key), &args, 1);
+        self.accumulating.add(key, &mut self.groups.entry(key), &args, 1, *time);
         if let Frame::Range(Some(length)) = self.frame {
             self.ends.set(key, time + length + 2);
         }
@@ -121,11 +130,19 @@ impl Framing {
             _ => false,
         };
         let Some((_, args)) = self.framed.pop_if(key, has_left) else { return false };
-        self.accumulating.add(key, &mut self.groups.entry(key), &args, -1);
+        self.accumulating.add(key, &mut self.groups.entry(key), &args, -1, time);
         if numbers.start + 1 == numbers.end {
             self.groups.remove(key);
         }
         true
+    }
+
+    fn forget(&mut self, key: &GroupKey) {
+        while let Some((time, args)) = self.framed.pop_if(key, |_| true) {
+            self.accumulating.add(key, &mut self.groups.entry(key), &args, -1, time);
+        }
+        while self.earlier.pop_if(key, |_| true).is_some() {}
+        self.groups.remove(key);
     }
 
     /// The row with results in place of its arguments.
@@ -163,7 +180,11 @@ impl Process for Framing {
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Row>) {
         let now = out.time();
         if (0..STEPS_AT_ONCE).all(|_| self.step(key, now, out)) {
-            self.timers.set(key, now + 1);
+            return self.timers.set(key, now + 1);
+        }
+        self.accumulating.expire_at_timer(key, now + 1);
+        if self.expiry.expires_at_timer(key, now + 1) {
+            self.forget(key);
         }
     }
 }

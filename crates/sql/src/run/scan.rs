@@ -10,10 +10,11 @@ use tagline_stream::{
 use super::arrival::Arrival;
 use super::binary;
 use super::conversion::{Conversion, Era, Switch, convert_row};
+use super::expiry::{KeyExpiry, Ttl, timer_time};
 use super::flow::{Changes, Flow, replacement};
 use super::reader::RowReader;
 use super::rejects::{Rejected, Rejects};
-use crate::plan::{Node, Table};
+use crate::plan::{Node, Plan, Table};
 use crate::value::{Fault, GroupKey, PackedRow, Row};
 
 /// In a query that runs in the client, a record with this header and no value ends its partition.
@@ -43,6 +44,7 @@ impl Scans {
     /// Takes a plan's root as it was, and as it is corrected.
     pub fn new(
         job: &mut Job,
+        (plan, ttl): (&Plan, Ttl),
         [root, corrected]: [&Node; 2],
         switch: &Switch,
         can_end: bool,
@@ -52,7 +54,7 @@ impl Scans {
         let (mut copies, mut widths) = (BTreeMap::<_, Vec<Flow>>::new(), BTreeMap::new());
         let has_windows = root.all().iter().any(|it| it.operator.has_windows());
         let is_batch = can_end && job.param(BATCH_PARAM, false);
-        let timed_by_log = root.streams_timed_by_log();
+        let timed_by_log = plan.streams_timed_by_log();
         let tables = Vec::from_iter(root.tables().zip(corrected.tables()));
         for (scanned, _) in &tables {
             // Only some of a stream's scans may have their rows' places.
@@ -62,7 +64,7 @@ impl Scans {
             let reader =
                 RowReader::new([table, corrected], switch).rejecting_change_events(reads_schemas);
             let is_timed_by_log = timed_by_log.contains(table.stream.as_str());
-            let timing = Timing { is_batch, has_windows, is_timed_by_log, reads_schemas };
+            let timing = Timing { is_batch, has_windows, is_timed_by_log, reads_schemas, ttl };
             let flows = copies.entry(table.stream.clone()).or_default();
             match flows.pop() {
                 Some(flow) => flows.extend(<[Flow; 2]>::from(flow.branch())),
@@ -135,6 +137,7 @@ struct Timing {
     /// Whether its rows have the times at which they were logged, even if it has a `WATERMARK`.
     is_timed_by_log: bool,
     reads_schemas: bool,
+    ttl: Ttl,
 }
 
 impl Timing {
@@ -147,7 +150,7 @@ impl Timing {
         let is_appended = table.primary_key.is_empty();
         if self.is_batch {
             return source.lateness(BATCH_LATENESS);
-        } else if self.is_timed_by_log && is_appended {
+        } else if self.is_timed_by_log {
             return source.idle_timeout(Duration::ZERO);
         }
         let source = source.lateness(lateness(table));
@@ -188,9 +191,9 @@ fn read(
         );
         return Flow::Rows(job.read(timing.apply(source, table)));
     }
-    let decode: Decoder<_> = |reader, message| {
-        let arrival = Arrival { partition: message.partition.into(), logged: message.logged };
-        decode_upsert(reader, message).map(|(upsert, time)| ((upsert, arrival), time))
+    let decode: Decoder<_> = match is_timed_by_log {
+        true => |reader, message| Ok((decode_with_arrival(reader, message)?.0, message.logged)),
+        false => decode_with_arrival,
     };
     let source = Source::new(&table.stream, decoder(&reader, can_end, decode));
     let name = format!("rows of {}", table.stream);
@@ -198,7 +201,8 @@ fn read(
     let changes = keyed.process(|state| {
         state.divide_by_key();
         let rows = state.table(&name).on_demand();
-        Latest { rows, reader, conversion: Conversion::new(state, &name, switch, false) }
+        let expiry = KeyExpiry::new(state, &name, timing.ttl);
+        Latest { rows, expiry, reader, conversion: Conversion::new(state, &name, switch, false) }
     });
     Flow::Changes(changes.unordered())
 }
@@ -208,6 +212,14 @@ fn lateness(table: &Table) -> Duration {
 }
 
 type Upsert = (GroupKey, Option<PackedRow>);
+
+fn decode_with_arrival(
+    reader: &RowReader,
+    message: &Message<'_>,
+) -> Result<((Upsert, Arrival), Time), Fault> {
+    let arrival = Arrival { partition: message.partition.into(), logged: message.logged };
+    decode_upsert(reader, message).map(|(upsert, time)| ((upsert, arrival), time))
+}
 
 fn decode_upsert(reader: &RowReader, message: &Message<'_>) -> Result<(Upsert, Time), Fault> {
     let ((key, row), time) = match message.value {
@@ -250,6 +262,7 @@ fn decoder<T>(
 /// It therefore keeps the time at which each key's last was logged, even if that was a deletion.
 struct Latest {
     rows: tagline_stream::Table<GroupKey, (Option<PackedRow>, Arrival)>,
+    expiry: KeyExpiry<GroupKey>,
     reader: RowReader,
     conversion: Conversion,
 }
@@ -269,6 +282,9 @@ impl Process for Latest {
         ((_, mut new), arrival): Self::In,
         out: &mut Out<'_, Changes>,
     ) {
+        if self.expiry.expires(key, out.time()) {
+            self.rows.remove(key);
+        }
         let mut last = self.rows.entry(key);
         let era = self.conversion.era(key, || last.0.is_some());
         if era == Era::Corrected {
@@ -279,9 +295,21 @@ impl Process for Latest {
             let [before, after] =
                 [&last.0, &new].map(|row| row.as_ref().map(|it| it.values().collect()));
             *last = (new, arrival);
-            replacement(before, after, era).into_iter().for_each(|changes| out.emit(changes));
+            self.expiry.touch(key, out.time());
+            let changes = replacement(before, after, era, self.expiry.is_on());
+            changes.into_iter().for_each(|changes| out.emit(changes));
         }
         self.conversion.forget_unless(key, || last.0.is_some());
+    }
+
+    fn prefetch_timer(&mut self, key: &GroupKey) {
+        self.rows.prefetch(key);
+    }
+
+    fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {
+        if self.expiry.expires_at_timer(key, timer_time(out)) {
+            self.rows.remove(key);
+        }
     }
 
     fn has_background_work(&mut self) -> bool {

@@ -5,12 +5,13 @@ use std::cell::RefCell;
 use smol_str::SmolStr;
 use tagline_batch::{RAW_KEY_HEADER, needs_raw_key_header};
 use tagline_stream::schema::OutputFormat;
-use tagline_stream::{Either, Out, Process, Sink, Stream, Table, Time};
+use tagline_stream::{Either, Out, Process, Sink, State, Stream, Table, Time};
 
 use super::arrival::Arrival;
 use super::binary::{self, Formats};
 use super::calculation::Calculation;
 use super::conversion::Era;
+use super::expiry::{KeyExpiry, RowExpiry, Ttl, timer_time};
 use super::flow::{Change, Changes, Flow};
 use super::hidden_rows::HiddenRows;
 use super::input::{Input, by_key};
@@ -23,6 +24,8 @@ use crate::value::{Fault, Row, Value, text_bytes};
 
 /// This leaves room in an event for its key.
 const MAX_JSON_BYTES: usize = 2_000_000;
+/// Until the end of a turn, this stands for the row of a key that may have expired here, and still be in the stream.
+const FORGOTTEN: &str = "?";
 
 /// The state that has the time at which each key's row was logged.
 pub(super) const ARRIVALS: &str = "times of arrival";
@@ -30,7 +33,7 @@ pub(super) const ARRIVALS: &str = "times of arrival";
 /// A key, and its JSON unless it is deleted.
 pub(super) type Upsert = (SmolStr, Option<String>);
 
-pub(super) fn write(result: Input, plan: &Plan, formats: Formats) {
+pub(super) fn write(result: Input, plan: &Plan, formats: Formats, ttl: Ttl) {
     let (table, stream) = (&plan.sink, &plan.sink.stream);
     let field = |at: usize| (at, table.columns[at].0.clone());
     let mut encoder = Encoder {
@@ -53,7 +56,7 @@ pub(super) fn write(result: Input, plan: &Plan, formats: Formats) {
             let (changes, upserter) =
                 (flow.into_changes().flat_map(|all| all), Upserter { calculation, encoder });
             if key.parts.is_some() {
-                rejects.divert(show_here(changes, upserter, stream))
+                rejects.divert(show_here(changes, upserter, stream, ttl))
             } else {
                 let upserter = RefCell::new(upserter);
                 show(
@@ -63,20 +66,21 @@ pub(super) fn write(result: Input, plan: &Plan, formats: Formats) {
                         upserter.encode(key, change)
                     })),
                     stream,
+                    ttl,
                 )
             }
         }
-        None if plan.upserts_records() => show_last_logged(result, encoder, stream),
-        None if plan.rekeys_in_order => rekey::show(result, encoder, stream),
+        None if plan.upserts_records() => show_last_logged(result, encoder, stream, ttl),
+        None if plan.rekeys_in_order => rekey::show(result, encoder, stream, ttl),
         None => match result.convert(move |row| Ok((encoder.key(row)?, encoder.value(row)?))) {
-            Flow::Rows(records) => show(records.map(|(key, json)| (key, Some(json))), stream),
+            Flow::Rows(records) => show(records.map(|(key, json)| (key, Some(json))), stream, ttl),
             Flow::Changes(changes) => by_key(changes, String::len)
                 .key_by(|(key, _)| key.clone())
                 .ahead()
                 .process(|state| {
                     state.divide_by_key();
-                    let shown = Shown(state.table(stream).on_demand());
-                    Newest { shown, hidden: HiddenRows::new(state) }
+                    let (shown, hidden) = (Shown::new(state, stream, None), HiddenRows::new(state));
+                    Newest { shown, hidden, expiry: RowExpiry::new(state, stream, ttl) }
                 }),
         },
     };
@@ -150,13 +154,20 @@ impl Upserter {
 }
 
 /// As [`show`], for changes that are in their keys' tasks already.
-fn show_here(changes: Stream<Change>, upserter: Upserter, stream: &str) -> Stream<Encoded> {
+fn show_here(
+    changes: Stream<Change>,
+    upserter: Upserter,
+    stream: &str,
+    ttl: Ttl,
+) -> Stream<Encoded> {
     let encoder = RefCell::new(upserter.encoder.clone());
     let changes = changes.map(move |change| (encoder.borrow_mut().key(&change.row), change));
     changes.key_by(|(key, _)| key.clone().unwrap_or_default()).still_partitioned().process(
         |state| {
             state.divide_by_key();
-            LastOfTurn { shown: state.table(stream).on_demand(), pending: Pending::new(), upserter }
+            let (shown, expiry) =
+                (state.table(stream).on_demand(), KeyExpiry::new(state, stream, ttl));
+            LastOfTurn { shown, expiry, pending: Pending::new(), upserter }
         },
     )
 }
@@ -165,8 +176,16 @@ fn show_here(changes: Stream<Change>, upserter: Upserter, stream: &str) -> Strea
 struct LastOfTurn {
     /// As in [`Shown`]. A pending key has an entry, which is empty if the key has no row.
     shown: Table<SmolStr, String>,
+    expiry: KeyExpiry<SmolStr>,
     pending: Pending<SmolStr, (Time, Change)>,
     upserter: Upserter,
+}
+
+impl LastOfTurn {
+    fn forget(&mut self, key: &SmolStr, out: &mut Out<'_, Encoded>) {
+        self.on_turn_end(out);
+        self.shown.remove(key);
+    }
 }
 
 impl Process for LastOfTurn {
@@ -182,6 +201,12 @@ impl Process for LastOfTurn {
         let Ok(key) = key else {
             return self.upserter.encode(key, change).for_each(|it| out.emit(it));
         };
+        if self.expiry.expires(&key, out.time()) {
+            self.forget(&key, out);
+        }
+        if self.expiry.touch(&key, out.time()) {
+            self.shown.insert(&key, FORGOTTEN.into());
+        }
         if let Some(last) = self.pending.get_mut(&key) {
             if change.era != Era::Converting {
                 *last = (out.time(), change);
@@ -194,6 +219,16 @@ impl Process for LastOfTurn {
         self.pending.add(key, (out.time(), change), bytes);
         if self.pending.is_full() {
             self.on_turn_end(out);
+        }
+    }
+
+    fn prefetch_timer(&mut self, key: &SmolStr) {
+        self.shown.prefetch(key);
+    }
+
+    fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Encoded>) {
+        if self.expiry.expires_at_timer(key, timer_time(out)) {
+            self.forget(key, out);
         }
     }
 
@@ -218,15 +253,41 @@ impl Process for LastOfTurn {
 }
 
 /// The upserts that change their keys' rows.
-fn show(upserts: Stream<Upsert>, stream: &str) -> Stream<Upsert> {
+fn show(upserts: Stream<Upsert>, stream: &str, ttl: Ttl) -> Stream<Upsert> {
     upserts.key_by(|(key, _)| key.clone()).ahead().process(|state| {
         state.divide_by_key();
-        Shown(state.table(stream).on_demand())
+        Shown::new(state, stream, ttl)
     })
 }
 
 /// The row that was written last for each key, which is also what a lookup gives.
-pub(super) struct Shown(pub Table<SmolStr, String>);
+pub(super) struct Shown {
+    pub rows: Table<SmolStr, String>,
+    expiry: KeyExpiry<SmolStr>,
+}
+
+impl Shown {
+    pub fn new(state: &mut State<SmolStr>, stream: &str, ttl: Ttl) -> Self {
+        Self { rows: state.table(stream).on_demand(), expiry: KeyExpiry::new(state, stream, ttl) }
+    }
+
+    /// Changes a key's row without writing it.
+    pub fn set(&mut self, key: &SmolStr, json: Option<&String>) {
+        match json {
+            Some(json) => self.rows.entry(key).clone_from(json),
+            None => _ = self.rows.remove(key),
+        }
+    }
+
+    /// Writes a key's row if that has changed. If the key `may_be_forgotten`, the stream may have a row that this lacks.
+    pub fn write(&mut self, upsert: Upsert, may_be_forgotten: bool, out: &mut Out<'_, Upsert>) {
+        let (key, json) = (&upsert.0, upsert.1.as_ref());
+        if self.rows.get(key).as_deref() != json || may_be_forgotten && json.is_none() {
+            self.set(key, json);
+            out.emit(upsert);
+        }
+    }
+}
 
 impl Process for Shown {
     type Key = SmolStr;
@@ -234,23 +295,30 @@ impl Process for Shown {
     type Out = Upsert;
 
     fn prefetch(&mut self, key: &SmolStr, _: &Upsert) {
-        self.0.prefetch(key);
+        self.rows.prefetch(key);
     }
 
     fn on_event(&mut self, key: &SmolStr, upsert: Upsert, out: &mut Out<'_, Upsert>) {
-        if self.0.get(key).as_deref() == upsert.1.as_ref() {
-            return;
+        if self.expiry.expires(key, out.time()) {
+            self.rows.remove(key);
         }
-        match &upsert.1 {
-            Some(json) => self.0.entry(key).clone_from(json),
-            None => _ = self.0.remove(key),
+        let may_be_forgotten = self.expiry.touch(key, out.time());
+        self.write(upsert, may_be_forgotten, out);
+    }
+
+    fn prefetch_timer(&mut self, key: &SmolStr) {
+        self.rows.prefetch(key);
+    }
+
+    fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {
+        if self.expiry.expires_at_timer(key, timer_time(out)) {
+            self.rows.remove(key);
         }
-        out.emit(upsert);
     }
 }
 
 /// As [`show`], for rows that end in their [`Arrival`]. Those of several partitions come in any order.
-fn show_last_logged(rows: Input, mut encoder: Encoder, stream: &str) -> Stream<Upsert> {
+fn show_last_logged(rows: Input, mut encoder: Encoder, stream: &str, ttl: Ttl) -> Stream<Upsert> {
     let upserts = rows.convert(move |row| {
         let [.., Value::Integer(partition), Value::Integer(logged)] = row[..] else {
             unreachable!("the time has been appended")
@@ -260,8 +328,9 @@ fn show_last_logged(rows: Input, mut encoder: Encoder, stream: &str) -> Stream<U
     upserts.into_rows().key_by(|((key, _), _)| key.clone()).ahead().process(|state| {
         state.divide_by_key();
         LastLogged {
-            shown: Shown(state.table(stream).on_demand()),
+            shown: Shown::new(state, stream, None),
             times: state.table(ARRIVALS).on_demand(),
+            expiry: KeyExpiry::new(state, stream, ttl),
         }
     })
 }
@@ -269,6 +338,14 @@ fn show_last_logged(rows: Input, mut encoder: Encoder, stream: &str) -> Stream<U
 struct LastLogged {
     shown: Shown,
     times: Table<SmolStr, Arrival>,
+    expiry: KeyExpiry<SmolStr>,
+}
+
+impl LastLogged {
+    fn forget(&mut self, key: &SmolStr) {
+        self.shown.set(key, None);
+        self.times.remove(key);
+    }
 }
 
 impl Process for LastLogged {
@@ -277,11 +354,25 @@ impl Process for LastLogged {
     type Out = Upsert;
 
     fn prefetch(&mut self, key: &SmolStr, _: &Self::In) {
-        self.shown.0.prefetch(key);
+        self.prefetch_timer(key);
+    }
+
+    fn prefetch_timer(&mut self, key: &SmolStr) {
+        self.shown.rows.prefetch(key);
         self.times.prefetch(key);
     }
 
+    fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {
+        if self.expiry.expires_at_timer(key, timer_time(out)) {
+            self.forget(key);
+        }
+    }
+
     fn on_event(&mut self, key: &SmolStr, (upsert, arrival): Self::In, out: &mut Out<'_, Upsert>) {
+        if self.expiry.expires(key, out.time()) {
+            self.forget(key);
+        }
+        self.expiry.touch(key, out.time());
         let mut last = self.times.entry(key);
         if arrival.replaces(*last) {
             *last = arrival;
@@ -295,6 +386,22 @@ impl Process for LastLogged {
 struct Newest {
     shown: Shown,
     hidden: HiddenRows,
+    expiry: RowExpiry<SmolStr, String>,
+}
+
+impl Newest {
+    /// The row that a key is to show after these changes.
+    fn apply(&mut self, key: &SmolStr, changes: Changes<String>) -> Option<String> {
+        let shown = self.shown.rows.get(key).map(|it| it.clone());
+        self.hidden.apply(key, shown, changes)
+    }
+
+    fn forget(&mut self, key: &SmolStr, expired: Vec<(String, usize)>) {
+        for (row, count) in expired {
+            let newest = self.apply(key, vec![Change::new(row, -1); count]);
+            self.shown.set(key, newest.as_ref());
+        }
+    }
 }
 
 impl Process for Newest {
@@ -303,12 +410,25 @@ impl Process for Newest {
     type Out = Upsert;
 
     fn prefetch(&mut self, key: &SmolStr, _: &Self::In) {
-        self.shown.0.prefetch(key);
+        self.prefetch_timer(key);
+    }
+
+    fn prefetch_timer(&mut self, key: &SmolStr) {
+        self.shown.rows.prefetch(key);
         self.hidden.prefetch(key);
     }
 
-    fn on_event(&mut self, key: &SmolStr, (_, changes): Self::In, out: &mut Out<'_, Upsert>) {
-        let shown = self.shown.0.get(key).map(|it| it.clone());
-        self.shown.on_event(key, (key.clone(), self.hidden.apply(key, shown, changes)), out);
+    fn on_event(&mut self, key: &SmolStr, (_, mut changes): Self::In, out: &mut Out<'_, Upsert>) {
+        let (now, count) = (out.time(), changes.len());
+        let expired = self.expiry.expire(key, now);
+        self.forget(key, expired);
+        changes.retain(|it| self.expiry.admit(key, || it.row.clone(), it.weight, now));
+        let (may_be_forgotten, newest) = (changes.len() < count, self.apply(key, changes));
+        self.shown.write((key.clone(), newest), may_be_forgotten, out);
+    }
+
+    fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {
+        let expired = self.expiry.expire_at_timer(key, timer_time(out));
+        self.forget(key, expired);
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table, Time, Timers};
 
 use super::conversion::{Conversion, Era, Switch};
+use super::expiry::{KeyExpiry, RowExpiry, timer_time};
 use super::flow::{Change, ChangeMode, Changes};
 use super::input::{KeyedUpdate, Update};
 use super::pending::Pending;
@@ -34,6 +35,7 @@ pub(super) fn run(
             First {
                 rules,
                 rows: state.table(name).on_demand(),
+                expiry: KeyExpiry::new(state, name, mode.ttl),
                 conversion: Conversion::new(state, name, switch, mode.gives_upserts),
             }
         });
@@ -43,6 +45,8 @@ pub(super) fn run(
         Ranking {
             rows: state.sorted_lists(name),
             closings: rules.top.closes.map(|_| state.timers(&format!("{name} closings"))),
+            expiry: KeyExpiry::new(state, name, mode.ttl.filter(|_| !mode.takes_retractions)),
+            row_expiry: RowExpiry::new(state, name, mode.ttl.filter(|_| mode.takes_retractions)),
             pending: Pending::new(),
             conversion: Conversion::new(state, name, switch, mode.gives_upserts),
             rules,
@@ -65,6 +69,11 @@ impl Rules {
     fn compare(&self, one: &PackedRow, other: &PackedRow) -> Ordering {
         let by = |key: &SortKey| key.compare(&one.get(key.column), &other.get(key.column));
         self.top.order.iter().map(by).find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
+    }
+
+    /// An order in which only equal rows tie.
+    fn compare_all(&self, one: &PackedRow, other: &PackedRow) -> Ordering {
+        self.compare(one, other).then_with(|| one.cmp(other))
     }
 
     fn precedes(&self, old: &PackedRow, new: &PackedRow) -> bool {
@@ -117,6 +126,7 @@ impl Rules {
 struct First {
     rules: Rules,
     rows: Table<GroupKey, PackedRow>,
+    expiry: KeyExpiry<GroupKey>,
     conversion: Conversion,
 }
 
@@ -130,6 +140,9 @@ impl Process for First {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
+        if self.expiry.expires(key, out.time()) {
+            self.rows.remove(key);
+        }
         self.rules.era = self.conversion.era(key, || self.rows.get(key).is_some());
         update.for_each(|Change { row, .. }| {
             let stays = |old| match self.rules.places.and_then(|it| it.compare_offsets(old, &row)) {
@@ -146,7 +159,18 @@ impl Process for First {
                 ),
             }
             self.rows.insert(key, row);
+            self.expiry.touch(key, out.time());
         });
+    }
+
+    fn prefetch_timer(&mut self, key: &GroupKey) {
+        self.rows.prefetch(key);
+    }
+
+    fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {
+        if self.expiry.expires_at_timer(key, timer_time(out)) {
+            self.rows.remove(key);
+        }
     }
 
     fn has_background_work(&mut self) -> bool {
@@ -155,7 +179,8 @@ impl Process for First {
 
     fn do_background_work(&mut self, out: &mut Out<'_, Changes>) {
         if let Some(key) = self.conversion.step(|| self.rows.keys()) {
-            let row = self.rows.get(&key).expect("no key is ever removed");
+            let row =
+                self.rows.get(&key).expect("no key of a job that is converted is ever removed");
             self.rules.convert(std::slice::from_ref(&row), out);
         }
     }
@@ -167,9 +192,23 @@ struct Ranking {
     /// pushed out last.
     rows: SortedLists<GroupKey, PackedRow>,
     closings: Option<Timers<GroupKey>>,
+    /// The first rows of a key expire together. If it has all rows, each expires by itself.
+    expiry: KeyExpiry<GroupKey>,
+    row_expiry: RowExpiry<GroupKey, PackedRow>,
     /// The time of each changed key's last event, and the first rows that the key had before.
     pending: Pending<GroupKey, (Time, Vec<PackedRow>)>,
     conversion: Conversion,
+}
+
+impl Ranking {
+    fn forget(&mut self, key: &GroupKey, has_expired: bool, expired_rows: Vec<(PackedRow, usize)>) {
+        while has_expired && self.rows.pop(key).is_some() {}
+        for row in expired_rows.into_iter().flat_map(|(row, count)| std::iter::repeat_n(row, count))
+        {
+            Change::new(row, -1)
+                .apply(&mut self.rows, key, |one, other| self.rules.compare_all(one, other));
+        }
+    }
 }
 
 impl Process for Ranking {
@@ -178,7 +217,11 @@ impl Process for Ranking {
     type Out = Changes;
 
     fn on_event(&mut self, key: &GroupKey, (_, mut update): Self::In, out: &mut Out<'_, Changes>) {
-        let Self { rules, rows, closings, pending, conversion } = self;
+        let now = out.time();
+        let (has_expired, expired_rows) =
+            (self.expiry.expires(key, now), self.row_expiry.expire(key, now));
+        self.forget(key, has_expired, expired_rows);
+        let Self { rules, rows, closings, expiry, row_expiry, pending, conversion } = self;
         rules.era = conversion.era(key, || !rows.first(key, 1).is_empty());
         let (limit, precedes) =
             (rules.top.limit, |old: &PackedRow, new: &PackedRow| rules.precedes(old, new));
@@ -199,6 +242,7 @@ impl Process for Ranking {
             }
             (Update::Insert(row), None) => {
                 if rows.insert_among_first(key, limit + 1, row.clone(), precedes) {
+                    expiry.touch(key, now);
                     note_change(pending, key, out.time(), || {
                         let mut first = rows.first(key, limit + 1);
                         // Of rows that are alike, it is the first or the last.
@@ -216,15 +260,15 @@ impl Process for Ranking {
             (Update::Changes(changes), _) => {
                 note_change(pending, key, out.time(), || rows.first(key, limit));
                 for change in changes {
-                    change.apply(rows, key, |one, other| {
-                        rules.compare(one, other).then_with(|| one.cmp(other))
-                    });
+                    if row_expiry.admit(key, || change.row.clone(), change.weight, now) {
+                        change.apply(rows, key, |one, other| rules.compare_all(one, other));
+                    }
                 }
             }
         }
         conversion.forget_unless(key, || !rows.first(key, 1).is_empty());
-        // Only such changes go straight to the sink's shuffle.
-        let may_wait = rules.mode.gives_upserts && limit > 1;
+        // Only such changes go straight to the sink's shuffle, and the sink must have no timers.
+        let may_wait = rules.mode.gives_upserts && limit > 1 && rules.mode.ttl.is_none();
         if !may_wait || pending.is_full() {
             self.on_turn_end(out);
         }
@@ -250,6 +294,12 @@ impl Process for Ranking {
     }
 
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {
+        if self.closings.is_none() {
+            let now = timer_time(out);
+            let (has_expired, rows) =
+                (self.expiry.expires_at_timer(key, now), self.row_expiry.expire_at_timer(key, now));
+            return self.forget(key, has_expired, rows);
+        }
         let rows = self.rows.first(key, self.rules.top.limit);
         rows.iter().for_each(|_| _ = self.rows.pop(key));
         self.rules.emit(out.time(), &[], &rows, out);

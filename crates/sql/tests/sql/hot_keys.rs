@@ -30,11 +30,19 @@ fn send(job: &mut Rehearsal, records: &[Record]) {
 
 /// Runs the query on these records, a hundred at a time.
 fn cost_of(sql: &str, records: &[Record]) -> Cost {
+    cost_until(sql, records, None)
+}
+
+/// The same, after which the log's time may go on to `end`.
+fn cost_until(sql: &str, records: &[Record], end: Option<i64>) -> Cost {
     let (mut job, mut cost) = (job(sql), Cost::default());
     cost.work = ProgressCounter::beats_during(|| {
-        for (time, some) in (0..).zip(records.chunks(100)) {
+        for (time, some) in (0..).zip(records.chunks(100)).chain(end.map(|it| (it, &[][..]))) {
             job.set_log_time(time);
             send(&mut job, some);
+            if some.is_empty() {
+                pass_log_time(&mut job, time);
+            }
             while job.step() {
                 let before =
                     std::mem::replace(&mut cost.logged_bytes, job.changelog_bytes_written());
@@ -70,10 +78,15 @@ fn assert_undisturbed(sql: &str, records: &[Record]) -> Vec<String> {
 /// Ten times the size may cost twenty times as much, and no commit may be large. Gives the smaller result.
 fn assert_linear(sql: &str, size: usize, records: impl Fn(usize) -> Vec<Record>) -> Vec<String> {
     let [small, large] = [size, 10 * size].map(|size| cost_of(sql, &records(size)));
+    assert_grows_linearly(size, &small, &large);
+    assert_undisturbed(sql, &records(size))
+}
+
+#[track_caller]
+fn assert_grows_linearly(size: usize, small: &Cost, large: &Cost) {
     assert!(large.largest_commit_bytes < 1 << 20, "{small:?} became {large:?}");
     assert!(large.work <= 20 * small.work.max(size as u64), "{small:?} became {large:?}");
     assert!(large.logged_bytes <= 20 * small.logged_bytes, "{small:?} became {large:?}");
-    assert_undisturbed(sql, &records(size))
 }
 
 /// Products whose prices rise as they come. Then all become cheaper than any before, the dearest first.
@@ -398,4 +411,23 @@ fn the_items_of_one_long_array() {
         INSERT INTO result SELECT price FROM orders, UNNEST(items) AS u(price)";
     let order = |count: usize| vec![("orders", json!({"items": vec![json!({"price": 1}); count]}))];
     assert_eq!(assert_linear(sql, 2_000, order).len(), 2_000);
+}
+
+#[test]
+fn the_rows_and_values_of_one_key_that_all_expire() {
+    for query in [
+        "SELECT 0, COUNT(DISTINCT who) FROM seen",
+        "SELECT 0, COUNT(*) FROM seen JOIN rare ON seen.id = rare.id",
+    ] {
+        let sql = format!(
+            "SET 'table.exec.state.ttl' = '1h'; CREATE TABLE seen (id INT, who STRING); CREATE TABLE rare (id INT);
+            CREATE TABLE result (id INT PRIMARY KEY, n BIGINT); INSERT INTO result {query}"
+        );
+        let [small, large] = [5_000, 50_000].map(|count| {
+            let records =
+                (0..count).map(|it| ("seen", json!({"id": 1, "who": format!("{it:030}")})));
+            cost_until(&sql, &Vec::from_iter(records), Some(7_200_000))
+        });
+        assert_grows_linearly(5_000, &small, &large);
+    }
 }

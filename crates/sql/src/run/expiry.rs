@@ -1,0 +1,198 @@
+//! Letting state go once it has not been written for the job's `table.exec.state.ttl`.
+//!
+//! The time is the rows' own, which is when they were logged. A process that has timers takes its events in an order
+//! that depends only on the log, so a replay lets the same state go between the same events. That order is only roughly
+//! by time, so each event first asks what has expired by its own time.
+//!
+//! Nothing is retracted when it expires. So an operator may later get the retraction of a row that it has forgotten.
+
+use tagline_stream::{Data, Key, Out, SortedLists, State, Table, Time, Timers};
+
+/// In milliseconds. There is none if state is kept for ever.
+pub(super) type Ttl = Option<Time>;
+
+/// One call of a timer lets so many of a key's rows go.
+const ROWS_AT_ONCE: usize = 64;
+
+/// The time for which the timer that is being handled was set.
+pub(super) fn timer_time<T>(out: &Out<'_, T>) -> Time {
+    out.time().saturating_add(1)
+}
+
+/// When each key was last written.
+pub(super) struct KeyExpiry<K>(Option<KeyTimes<K>>);
+
+struct KeyTimes<K> {
+    ttl: Time,
+    written: Table<K, Time>,
+    /// One is set for each key, and set again if the key has been written since.
+    timers: Timers<K>,
+}
+
+impl<K: Key> KeyExpiry<K> {
+    pub fn new(state: &mut State<K>, name: &str, ttl: Ttl) -> Self {
+        Self(ttl.map(|ttl| KeyTimes {
+            ttl,
+            written: state.table(&format!("{name} last written")),
+            timers: state.timers(&format!("{name} expiries")),
+        }))
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Notes that a key is written, and says whether it may have been forgotten before.
+    #[inline]
+    pub fn touch(&mut self, key: &K, now: Time) -> bool {
+        let Some(KeyTimes { ttl, written, timers }) = &mut self.0 else { return false };
+        let before = written.get(key).map(|it| *it);
+        if before.is_none() {
+            timers.set(key, now.saturating_add(*ttl));
+        }
+        if before < Some(now) {
+            written.insert(key, now);
+        }
+        before.is_none()
+    }
+
+    /// Whether the caller must forget this key now.
+    #[inline]
+    pub fn expires(&mut self, key: &K, now: Time) -> bool {
+        let Some(KeyTimes { ttl, written, .. }) = &mut self.0 else { return false };
+        let has_expired = written.get(key).is_some_and(|it| it.saturating_add(*ttl) <= now);
+        has_expired && written.remove(key).is_some()
+    }
+
+    /// The same for any timer of the process.
+    pub fn expires_at_timer(&mut self, key: &K, now: Time) -> bool {
+        let expires = self.expires(key, now);
+        if let Some(KeyTimes { ttl, written, timers }) = &mut self.0
+            && let Some(time) = written.get(key)
+        {
+            timers.set(key, time.saturating_add(*ttl));
+        }
+        expires
+    }
+}
+
+/// When each of a key's rows was last added, and how many of it there are. So a key that is never idle is bounded too.
+pub(super) struct RowExpiry<K, R>(Option<RowTimes<K, R>>);
+
+struct RowTimes<K, R> {
+    ttl: Time,
+    rows: Table<(K, R), Copies>,
+    /// Each row once, by a time at which it was added.
+    queue: SortedLists<K, (Time, R)>,
+    /// The time of each key's timer.
+    set_for: Table<K, Time>,
+    timers: Timers<K>,
+}
+
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+struct Copies {
+    count: usize,
+    added: Time,
+    /// Its time in the queue, which is not kept up to date.
+    queued: Time,
+}
+
+impl<K: Key, R: Data + Clone + Ord> RowExpiry<K, R> {
+    pub fn new(state: &mut State<K>, name: &str, ttl: Ttl) -> Self {
+        Self(ttl.map(|ttl| {
+            let rows_name = format!("{name} last added");
+            let rows = state.table(&rows_name);
+            state.divide_by(&rows_name, |(key, _): (K, R)| key);
+            RowTimes {
+                ttl,
+                rows,
+                queue: state.sorted_lists(&format!("{name} oldest rows")),
+                set_for: state.table(&format!("{name} next expiry")),
+                timers: state.timers(&format!("{name} rows' expiries")),
+            }
+        }))
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Notes a row that is added, or with a weight of zero only renewed, or else retracted. Says no if it is not known,
+    /// and the caller must then pass over the change.
+    #[inline]
+    pub fn admit(&mut self, key: &K, row: impl FnOnce() -> R, weight: i8, now: Time) -> bool {
+        self.0.as_mut().is_none_or(|it| it.admit(key, row(), weight, now))
+    }
+
+    /// The rows that the caller must forget now, each with its count.
+    #[inline]
+    pub fn expire(&mut self, key: &K, now: Time) -> Vec<(R, usize)> {
+        self.0.as_mut().map_or(Vec::new(), |it| it.expire(key, now, usize::MAX))
+    }
+
+    /// The same for any timer of the process. If there are many, it sets another.
+    pub fn expire_at_timer(&mut self, key: &K, now: Time) -> Vec<(R, usize)> {
+        let Some(times) = &mut self.0 else { return Vec::new() };
+        if times.set_for.get(key).is_none_or(|it| *it > now) {
+            return Vec::new();
+        }
+        let expired = times.expire(key, now, ROWS_AT_ONCE);
+        match times.queue.first(key, 1).pop() {
+            Some((time, _)) => times.set_timer(key, time.saturating_add(times.ttl).max(now)),
+            None => _ = times.set_for.remove(key),
+        }
+        expired
+    }
+}
+
+impl<K: Key, R: Data + Clone + Ord> RowTimes<K, R> {
+    fn set_timer(&mut self, key: &K, time: Time) {
+        self.set_for.insert(key, time);
+        self.timers.set(key, time);
+    }
+
+    fn admit(&mut self, key: &K, row: R, weight: i8, now: Time) -> bool {
+        let name = (key.clone(), row);
+        let mut copies = match self.rows.get(&name).map(|it| *it) {
+            Some(copies) => copies,
+            None if weight <= 0 => return false,
+            None => {
+                self.queue.insert(key, (now, name.1.clone()), |it, new| it <= new);
+                if self.set_for.get(key).is_none() {
+                    self.set_timer(key, now.saturating_add(self.ttl));
+                }
+                Copies { count: 0, added: now, queued: now }
+            }
+        };
+        copies.count = copies.count.strict_add_signed(weight.into());
+        if weight >= 0 {
+            copies.added = copies.added.max(now);
+        }
+        if copies.count > 0 {
+            self.rows.insert(&name, copies);
+        } else {
+            self.rows.remove(&name);
+            self.queue.remove(key, |it| (it.0, &it.1).cmp(&(copies.queued, &name.1)));
+        }
+        true
+    }
+
+    /// Looks at up to so many rows.
+    fn expire(&mut self, key: &K, now: Time, most: usize) -> Vec<(R, usize)> {
+        let (oldest, mut expired) = (now.saturating_sub(self.ttl), Vec::new());
+        for _ in 0..most {
+            if self.queue.first(key, 1).first().is_none_or(|it| it.0 > oldest) {
+                break;
+            }
+            let name = (key.clone(), self.queue.remove_first(key).expect("it was found").1);
+            let copies = self.rows.remove(&name).expect("it is queued");
+            if copies.added <= oldest {
+                expired.push((name.1, copies.count));
+            } else {
+                self.rows.insert(&name, Copies { queued: copies.added, ..copies });
+                self.queue.insert(key, (copies.added, name.1), |it, new| it <= new);
+            }
+        }
+        expired
+    }
+}

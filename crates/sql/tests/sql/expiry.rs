@@ -1,0 +1,268 @@
+//! State that expires by the log's time.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tagline_sql::{Action, Session};
+use tagline_stream::{Rehearsal, Scheduler};
+
+use crate::harness::{contents, cramped_job, job, pass_log_time, select};
+
+/// The rows' own times are all alike, and must not matter.
+const TABLES: &str = "SET 'table.exec.state.ttl' = '1 min'; SET 'partitions' = '3';
+    CREATE TABLE t (k INT, v INT, ts AS TO_TIMESTAMP_LTZ(0, 3), arrival AS PROCTIME(), WATERMARK FOR ts AS ts);
+    CREATE TABLE u (k INT, v INT); CREATE TABLE keyed (k INT PRIMARY KEY, v INT);
+    CREATE TABLE appended (k INT, v BIGINT) WITH ('topic' = 'o');
+    CREATE TABLE upserted (k INT PRIMARY KEY, v BIGINT) WITH ('topic' = 'o');
+    CREATE TABLE objects (k INT PRIMARY KEY, v BIGINT) WITH ('topic' = 'o', 'key.format' = 'json');
+    CREATE TABLE pairs (k INT, v BIGINT, PRIMARY KEY (k, v)) WITH ('topic' = 'o');";
+
+/// A millisecond of the log, a stream, and the row's `k` and `v`.
+type Record = (i64, &'static str, i64, i64);
+
+fn send(job: &mut Rehearsal, partition: u32, (ms, stream, k, v): Record) {
+    job.set_log_time(ms);
+    job.send_batch(
+        stream,
+        partition,
+        [(None, Some(json!({"k": k, "v": v}).to_string().as_bytes()))],
+    );
+}
+
+/// What is written for records that come at these seconds, each as `v` or as a dash for a deletion. It must be the same
+/// whether the job keeps up or finds them all waiting, and whether or not ticks come between them.
+#[track_caller]
+fn written(insert: &str, records: &[Record]) -> String {
+    let outcomes = [(true, true), (true, false), (false, true)].map(|(keeps_up, has_ticks)| {
+        let mut job = job(&format!("{TABLES} INSERT INTO {insert}"));
+        for second in 0..records.last().unwrap().0 + 9 {
+            if has_ticks || second > records.last().unwrap().0 {
+                pass_log_time(&mut job, 1000 * second);
+            }
+            for &(_, stream, k, v) in records.iter().filter(|it| it.0 == second) {
+                send(&mut job, 0, (1000 * second, stream, k, v));
+            }
+            if keeps_up {
+                job.run();
+            }
+        }
+        job.take_records("o")
+    });
+    let [live, others @ ..] = outcomes;
+    let value = |json: &[u8]| {
+        serde_json::from_slice::<Value>(json).map_or("-".into(), |it| it["v"].to_string())
+    };
+    let (values, expected) =
+        (Vec::from_iter(live.iter().map(|it| value(&it.value))), contents(live));
+    others.into_iter().for_each(|it| assert_eq!(contents(it), expected));
+    values.join(" ")
+}
+
+fn of_one_key(seconds_and_values: &[(i64, i64)]) -> Vec<Record> {
+    seconds_and_values.iter().map(|&(second, v)| (second, "t", 1, v)).collect()
+}
+
+#[test]
+fn a_group_starts_again_once_it_has_had_no_row_for_that_long() {
+    let records = of_one_key(&[(0, 1), (59, 1), (118, 1), (178, 1), (190, 1)]);
+    for table in ["upserted", "objects"] {
+        assert_eq!(
+            written(&format!("{table} SELECT k, COUNT(*) FROM t GROUP BY k"), &records),
+            "1 2 3 1 2"
+        );
+    }
+}
+
+#[test]
+fn a_row_whose_group_has_started_again_is_deleted_if_it_no_longer_meets_its_condition() {
+    let records = of_one_key(&[(0, 1), (10, 1), (20, 1), (100, 1)]);
+    for table in ["upserted", "objects"] {
+        let insert = format!("{table} SELECT k, COUNT(*) FROM t GROUP BY k HAVING COUNT(*) > 2");
+        assert_eq!(written(&insert, &records), "- 3 -");
+    }
+}
+
+#[test]
+fn duplicates_do_not_keep_the_first_row_from_expiring() {
+    let records = of_one_key(&[(0, 1), (30, 2), (59, 3), (60, 4), (70, 5)]);
+    let first =
+        "(SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY arrival) AS n FROM t) WHERE n = 1";
+    assert_eq!(written(&format!("appended SELECT k, v FROM {first}"), &records), "1 4");
+    assert_eq!(written("appended SELECT DISTINCT k, 7 FROM t", &records), "7 7");
+}
+
+#[test]
+fn each_row_of_a_join_expires_by_itself_unless_it_comes_again() {
+    let records = [
+        (0, "u", 1, 1),
+        (10, "u", 1, 2),
+        (40, "u", 1, 3),
+        (50, "u", 1, 2),
+        (65, "t", 1, 0),
+        (105, "t", 1, 10),
+    ];
+    let sorted = |text: String| {
+        Vec::from_iter(std::collections::BTreeSet::from_iter(text.split(' ').map(String::from)))
+    };
+    assert_eq!(
+        sorted(written("appended SELECT t.k, t.v + u.v FROM t JOIN u ON t.k = u.k", &records)),
+        ["12", "2", "3"]
+    );
+    assert_eq!(
+        written(
+            "appended SELECT k, v FROM t WHERE k IN (SELECT k FROM u)",
+            &[&records[..], &[(110, "t", 1, 20)]].concat()
+        ),
+        "0 10"
+    );
+}
+
+#[test]
+fn a_group_whose_result_stays_the_same_keeps_the_next_one_from_expiring() {
+    let records = of_one_key(&[(0, 5), (50, 1), (100, 1), (150, 7)]);
+    let insert = "upserted SELECT 0, SUM(most) FROM (SELECT k, MAX(v) AS most FROM t GROUP BY k)";
+    assert_eq!(
+        written(insert, &[&[(0, "t", 2, 100)], &records[..]].concat()).rsplit(' ').next(),
+        Some("107")
+    );
+}
+
+#[test]
+fn a_running_total_starts_again() {
+    let records = of_one_key(&[(0, 1), (50, 2), (110, 4), (120, 8)]);
+    for frame in ["", "ROWS 5 PRECEDING"] {
+        let insert = format!(
+            "appended SELECT k, SUM(v) OVER (PARTITION BY k ORDER BY arrival {frame}) FROM t"
+        );
+        assert_eq!(written(&insert, &records), "1 3 4 12");
+    }
+}
+
+const INSERTS: [&str; 16] = [
+    "upserted SELECT k, COUNT(DISTINCT v) FROM t GROUP BY k",
+    "objects SELECT k, SUM(v) FROM t GROUP BY k HAVING COUNT(*) > 1",
+    "upserted SELECT k, v FROM t",
+    "upserted SELECT v, k FROM keyed",
+    "upserted SELECT MOD(v, 3), MIN(k) + COUNT(DISTINCT k) FROM keyed GROUP BY MOD(v, 3)",
+    "upserted SELECT CAST(n AS INT), COUNT(*) FROM (SELECT k, COUNT(*) AS n FROM t GROUP BY k) GROUP BY n",
+    "pairs SELECT t.k, t.v * 100 + u.v FROM t JOIN u ON t.k = u.k",
+    "pairs SELECT t.k, t.v * 100 + COALESCE(keyed.v, 99) FROM t LEFT JOIN keyed ON t.k = keyed.k",
+    "pairs SELECT k, v FROM t WHERE v NOT IN (SELECT v FROM u)",
+    "pairs SELECT k, v FROM t WHERE v IN (SELECT v FROM keyed)",
+    "pairs SELECT k, v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v) AS n FROM t) WHERE n <= 2",
+    "upserted SELECT k, v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY arrival DESC) AS n FROM t) WHERE n = 1",
+    "upserted SELECT CAST(n AS INT), k FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY v, k) AS n FROM keyed) WHERE n <= 3",
+    "appended SELECT k, v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY arrival) AS n FROM t) WHERE n <= 2",
+    "appended SELECT DISTINCT k, v FROM t",
+    "appended SELECT k, COUNT(DISTINCT v) OVER w + LAG(v) OVER w FROM t WINDOW w AS (PARTITION BY k ORDER BY arrival)",
+];
+
+/// Logs two and a half minutes of records and ticks for the streams that `insert` reads, and calls `between` each second.
+fn send_generated<J>(
+    job: &mut J,
+    (insert, seed): (&str, u64),
+    rehearsal: fn(&mut J) -> &mut Rehearsal,
+    between: impl Fn(&mut J, i64),
+) {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let streams = Vec::from_iter(
+        ["t", "u", "keyed"]
+            .into_iter()
+            .filter(|it| insert.split([' ', ')']).any(|word| word == *it)),
+    );
+    for second in 0..160 {
+        pass_log_time(rehearsal(job), 1000 * second);
+        for ms in (0..1000).step_by(500).filter(|_| second < 150) {
+            let (stream, k) = (
+                streams[rng.random_range(0..streams.len())],
+                rng.random_range(0..160) >> rng.random_range(0..6),
+            );
+            send(
+                rehearsal(job),
+                rng.random_range(0..3),
+                (1000 * second + ms, stream, k, rng.random_range(0..40)),
+            );
+        }
+        between(job, second);
+    }
+}
+
+#[test]
+fn a_backlog_crashes_and_rescales_change_nothing_that_expires() {
+    for (seed, insert) in (0..).zip(INSERTS) {
+        let sql = format!("{TABLES} INSERT INTO {insert}");
+        let [mut live, mut endless] = [&sql, &sql.replace("1 min", "0")].map(|it| job(it));
+        for job in [&mut live, &mut endless] {
+            send_generated(job, (insert, seed), |it| it, |job, _| job.run());
+        }
+        let mut behind = Scheduler::new(cramped_job(&sql), seed, 20);
+        send_generated(
+            &mut behind,
+            (insert, seed),
+            Scheduler::job,
+            |cluster, second| match second {
+                40 | 120 if !cluster.job().is_rescaling() => {
+                    _ = cluster.job().rescale(6 + second as u32 / 20).unwrap()
+                }
+                70..140 => {}
+                _ => cluster.run(60),
+            },
+        );
+        let expected = contents(live.take_records("o"));
+        assert_eq!(contents(behind.drained().take_records("o")), expected, "{insert}");
+        let shows_expiry = contents(endless.take_records("o")) != expected;
+        assert_eq!(shows_expiry, ![2, 11].contains(&seed), "{insert}");
+    }
+}
+
+#[test]
+fn no_state_is_left_once_all_has_expired() {
+    for (seed, insert) in (0..).zip(INSERTS) {
+        let mut job = job(&format!("{TABLES} INSERT INTO {insert}"));
+        send_generated(&mut job, (insert, seed), |it| it, |_, _| {});
+        job.run();
+        let most = job.state_bytes();
+        (160..230).for_each(|second| pass_log_time(&mut job, 1000 * second));
+        job.run();
+        // The tasks' own positions and watermarks stay.
+        assert!(
+            job.state_bytes() < 1_500.min(most / 3),
+            "{most} became {}: {insert}",
+            job.state_bytes()
+        );
+    }
+}
+
+#[test]
+fn it_ends_the_warnings_and_does_nothing_in_a_batch_or_without_such_state() {
+    let insert = |sql: &str| match Session::default()
+        .prepare(&format!("{TABLES} INSERT INTO {sql}"))
+        .map(|mut it| it.pop())
+    {
+        Ok(Some(Action::Insert(insert))) => Ok(insert),
+        other => Err(other.err().unwrap().to_string()),
+    };
+    let counts = insert(INSERTS[0]).unwrap();
+    assert_eq!(
+        (counts.warnings.len(), &*counts.spec.params["state-ttl"], counts.plan_for(21)),
+        (0, "1m", Err(22))
+    );
+    assert!(!insert("appended SELECT k, v FROM t").unwrap().spec.params.contains_key("state-ttl"));
+    assert_eq!(select(&format!("{TABLES} SELECT COUNT(*) FROM u"), &[("u", 0, "{}")]), ["1"]);
+    let mixed = "appended SELECT u.k, u.v FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' DAY) w JOIN u ON w.k = u.k";
+    assert!(insert(mixed).is_err_and(|it| it.contains("two jobs")));
+}
+
+#[test]
+fn behind_a_window_it_goes_by_the_rows_own_times() {
+    let mut job = job("SET 'table.exec.state.ttl' = '1 min';
+        CREATE TABLE t (k INT, v INT, ts AS TO_TIMESTAMP_LTZ(v, 0), WATERMARK FOR ts AS ts); CREATE TABLE o (k INT PRIMARY KEY, v BIGINT);
+        INSERT INTO o SELECT k, COUNT(*) FROM
+        (SELECT k FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '10' SECOND) GROUP BY k, window_start, window_end) GROUP BY k");
+    let mut counts = Vec::new();
+    for second in [0, 50, 100, 170, 180, 190] {
+        send(&mut job, 0, (1_000_000, "t", 1, second));
+        counts.extend(job.take::<Value>("o").iter().map(|it| it["v"].as_i64().unwrap()));
+    }
+    assert_eq!(counts, [1, 2, 3, 1, 2]);
+}
