@@ -141,8 +141,9 @@ pub(crate) enum Message {
     Enrol(EnrolmentRequest),
     /// From a candidate whose log, which ends here, names another disk than the one that has voted.
     Superseded(LogEnd),
-    /// From a leader, to a follower with a backfill: too few whole copies are left to spare the live load. Since format 22.
-    Hurry,
+    /// From the leader of this term, to a follower with a backfill: too few whole copies are left to spare the live load.
+    #[serde(with = "tagline_log::VariantSince::<22>")]
+    Hurry(u64),
 }
 
 impl PeerMessage {
@@ -156,7 +157,7 @@ impl PeerMessage {
                 other,
                 Message::Wake
                     | Message::Deferring
-                    | Message::Hurry
+                    | Message::Hurry(_)
                     | Message::HasSnapshot(_)
                     | Message::Digest { .. }
                     | Message::Conflict

@@ -106,7 +106,8 @@ impl Replica {
             Message::Behind(index) => self.handle_behind(from, index),
             Message::Whole(changes) => self.wholeness.handle_whole(from, changes, cx),
             Message::Deferring => self.handle_deferring(from, cx),
-            Message::Hurry => self.backfill.hurry(cx.ticks),
+            Message::Hurry(term) if term < self.raft.raft.term => {}
+            Message::Hurry(_) => self.backfill.hurry(cx.ticks),
             Message::HasSnapshot(term) => self.handle_has_snapshot(from, term, cx),
             Message::Awaited(term) => self.handle_awaited(term, cx),
             Message::Enrol(request) => self.handle_enrol(from, request, cx),

@@ -99,7 +99,7 @@ impl Replica {
             }
         };
         if !self.state.members.is_quorum(has_copy) {
-            self.send(follower, Message::Hurry, cx);
+            self.send(follower, Message::Hurry(leadership.term), cx);
         }
     }
 
