@@ -31,6 +31,8 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [detecting-once](detecting-once.md) | A new controller and a new reader build on the timeout that Raft has sat out. | A dark rack's tasks waited for three timeouts in a row. |
 | [paused-machines](paused-machines.md) | A process whose timers fire far later than its peers' loses its work. | A machine under a CPU quota kept its tasks for 17 s, or for ever. |
 | [the-fleets-load](the-fleets-load.md) | One generator makes the wide events of all three libraries, and each routine fault follows from the options. | The judge could not have seen three generators drift apart. Nothing was timed. |
+| [lookups-from-tasks](lookups-from-tasks.md) | The task that has a key answers its lookups, through an undo log. A node's copy stays for when no task runs. | Copies failed from 1.5 million keys. Tasks served 100 million. |
+| [finding-records](finding-records.md) | A search by key reads every partition, and one by time goes by timestamps. | A key can be in any partition. |
 | [wide-events](wide-events.md) | Wide events stay in their producers' batches, and tasks skip unread fields with vector instructions. | 400,000 events/s took 8.9 cores instead of 12.0. The disk limits one machine. |
 
 ## Decisions from 0.3.0 to 0.5.0

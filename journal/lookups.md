@@ -1,5 +1,7 @@
 # Nodes answer lookups from their own copy of a table
 
+Since format 22 this holds only while no task runs: see [lookups-from-tasks](lookups-from-tasks.md).
+
 **Decision.** A node that is asked about a table follows that stage's changelogs, and decodes them by the shapes in the catalog. It answers a lookup once its copy has reached the end
 that the log gave after the lookup came. `job state` for one account took 21 ms that way, against 428 ms by replaying the stage.
 Beside 1,000,000 events/s, 50,000 lookups a second have a p99 of 10 ms at best, so **the target of 5 ms is missed**.
