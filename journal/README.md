@@ -34,6 +34,9 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [lookups-from-tasks](lookups-from-tasks.md) | The task that has a key answers its lookups, through an undo log. A node's copy stays for when no task runs. | Copies failed from 1.5 million keys. Tasks served 100 million. |
 | [finding-records](finding-records.md) | A search by key reads every partition, and one by time goes by timestamps. | A key can be in any partition. |
 | [wide-events](wide-events.md) | Wide events stay in their producers' batches, and tasks skip unread fields with vector instructions. | 400,000 events/s took 8.9 cores instead of 12.0. The disk limits one machine. |
+| [where-the-fleets-time-goes](where-the-fleets-time-goes.md) | A task's read window grows with its rate. The mixed fleet's tail is the disk's, and its median the producers' own. | Writes of 30 ms make charges of several hundred. |
+| [pacing-a-fleet](pacing-a-fleet.md) | Many producers of a job's input are always paced. | The cluster saved 0.6 to 1.2 cores, and the producers 1.1 to 2.5. |
+| [recompressing](recompressing.md) | A job's input that fits no columns is stored in zstd. | A third fewer bytes, for a quarter more CPU. |
 
 ## Decisions from 0.3.0 to 0.5.0
 

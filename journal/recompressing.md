@@ -29,6 +29,20 @@ Templates with optional fields were not built. Trying the plain templates [cost 
 
 Doing it only while commits are slow would save its CPU on a fast disk. But a stream's size and a node's CPU would then depend on its past, and the disk would have to fall behind before it got help.
 
+## In the cluster
+
+These are single runs in turn on 32 cores, from 100 producers at 400,000 events/s unless it says otherwise. Latencies are p50 / p99 in ms. The host took over a core from those with a star.
+
+| load | as it came | in zstd | cores | bytes an event on each replica |
+| --- | --- | --- | --- | --- |
+| franz-go, with a new seed | 25 / 512 | 41 / 81*, and 25 / 65 with the merging in the pool | 6.9, then 8.9 and 9.0 | 578, then 381 and 388 |
+| mixed libraries | 120 / 1,130* | 145 / 709*, and 81 / 758 with that and longer rounds | 6.7, then 8.1 and 8.4 | 595, then 402 and 399 |
+| franz-go at 720,000 | 504,000 taken, in an earlier sitting | 629,000 taken | 6.3, then 10.1 | 572, then 379 |
+
+**We expected half the bytes for 2 µs an event, and got two thirds for 3.5 to 5.** Clicks, state, markers and the smallest batches do not shrink, a paced producer's batches are still small, and zstd is slower on a crowded machine.
+So this is a real trade: a quarter more CPU for a third fewer bytes. It was kept because bytes are what ends this load on a machine, and every run's p99 was lower. But the disk's slow spells come when they will, so one run shows little.
+Where disks and links have room to spare, it is a loss.
+
 ## What it costs
 
-A Kafka consumer of such a stream makes the node decompress each batch and compress it again, about 2.5 µs an event, as it does for columns. A producer that sends zstd itself spares the node all of this.
+A Kafka consumer of such a stream makes the node decompress each batch and compress it again, about 2.5 µs an event, as it does for columns. That figure is the sum of the times above. A producer that sends zstd itself spares the node all of this.

@@ -2,6 +2,7 @@
 
 **Decision.** An event that fits no template stays in its producer's lz4 batch, and the broker soon stops trying templates for that producer. A task checks the whole event with vector instructions,
 and decodes only the fields that it reads. At 400,000 events/s of [the fleet's load](the-fleets-load.md) the cluster took 8.9 cores, where it had taken 12.0.
+[Later work](where-the-fleets-time-goes.md) traced the mixed fleet, kept the growing window and added [zstd](recompressing.md).
 **The bytes did not change.** A replica writes what the producers send, within 40 bytes an event, and that is what limits one machine.
 
 ## The problem
