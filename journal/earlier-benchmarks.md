@@ -756,3 +756,19 @@ right, and all 7,718,784 records read the same at the end. An earlier run on nin
 | power lost on one machine, dropping its unsynced writes | under 200 ms |
 | power lost on all, for 2 to 3 s | 4.5 s |
 | a machine destroyed, and replaced by an empty one | 528 ms |
+
+## Other client libraries in 0.5.0
+
+These had 400 tasks on 200 partitions, at 2,000,000 events/s. A hundred producers of franz-go had 40 / 112, 50 / 134 and 43 / 121 ms, on 9.6 to 10.0 cores.
+**Latency was much higher with librdkafka 2.0 and the Java client than with franz-go.** The command is the same, and each row is one run. Those with Java had a warm-up of 16 s.
+
+| options | latency | cores | the load's cores |
+| --- | --- | --- | --- |
+| `--client librdkafka` | 70 / 578 | 8.7 | 7.5 |
+| `--client librdkafka --producers 100` | 264 / 2,736 | 8.6 | 15.6 |
+| `--client librdkafka --producers 100 --partitions 24 --tasks 48` | 47 / 194 | 8.3 | 15.2 |
+| `--client java --producers 100 --rate 500000` | 73 / 1,475 | 7.3 | 19.1 |
+| `--client java` | The rate was **not held**: 1,350,000 events/s got through. | 11.1 | 12.6 |
+
+librdkafka sends a request for each partition, and fewer partitions help it greatly. In the first Java run the producers were still working off a backlog when the timing began.
+We have not traced how much of these delays is the clients' own, nor run these loads on Kafka.
