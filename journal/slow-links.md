@@ -26,7 +26,7 @@ A node that writes 64 MiB/s or more waits six seconds and not 0.8, since its que
 In the simulator the lead now moves within 2 s, and commits are back under 10 ms. Nothing moves when two nodes of three, or all, are slow.
 
 At first at most a quarter of the nodes could be relieved, as for pauses. On 48 separate machines, one whose packets were delayed by 40 ms for 25 s then kept its leads. Thirteen were sick already for their hosts' sake,
-which is the likely cause. So the limit is now that for lost packets: most peers must be well.
+which is the likely cause. So the limit is now that for lost packets: most peers must be well. On twelve machines, the same delay was then found in about a second, and the node was well again 10 s after its end.
 
 ## Slow syncs on busy hosts
 
@@ -34,7 +34,7 @@ which is the likely cause. So the limit is now that for lost packets: most peers
 The rule for disks did: 22 times in 190 s on twelve machines, and 101 times in five minutes on 48. A node that led nothing seemed well, and got its leads back after at most 32 s. The worst machine did that five times in 130 s,
 and lost them again after 3 to 6 s each time. Its tasks stayed for 15 s of each spell, and `status` blamed its disk.
 
-Now such a node blames its host if that withholds 15 points more than the median peer's. Its tasks then leave with its leads, and it stays away for up to 90 s. This relieves no node that was not relieved before.
+Now such a node blames its host if that withholds 15 points more than the median peer's. Its tasks then leave with its leads, and it stays away for up to 90 s. This relieves no node that was not relieved before. Its gain was not measured apart, and nodes on such hosts still come and go for their disks.
 
 ## What is left
 

@@ -14,7 +14,7 @@ SAMPLES_PER_SCRAPE = 5
 METRIC = re.compile(r"^tagline_(\w+)(?:\{(.*)\})? (\S+)$", re.MULTILINE)
 # Series that differ only in other labels are added up.
 KEPT_LABEL = re.compile(r'\b(?:le|api|direction|phase|step|stage|task)="([A-Za-z+_ ]+|[0-9.]+)')
-LEFT_OUT = re.compile(r"replica_(?!leader|in_sync|bytes)|stream_|process_|task_(watermark|instance|rejects|late)|kafka.*bucket")
+LEFT_OUT = re.compile(r"replica_(?!leader|in_sync|bytes)|stream_|process_|task_(watermark|instance|rejects|late_)|kafka.*bucket")
 
 Counters = dict[str, float]
 
