@@ -25,6 +25,14 @@ def metrics_address(pid: int) -> str:
     return arguments[arguments.index("--listen") + 1]
 
 
+def thread_name(thread: Path) -> str:
+    """Nothing, if the thread has ended."""
+    try:
+        return (thread / "comm").read_text()
+    except OSError:
+        return ""
+
+
 class SyncProbe(threading.Thread):
     """Overwrites and syncs one block of its own, to show how long the disk keeps an outsider waiting."""
 
@@ -59,7 +67,7 @@ class Tracer(threading.Thread):
             for pid in processes["log"] + processes["workers"]
             for thread in Path(f"/proc/{pid}/task").iterdir()
             for kind, name in THREADS.items()
-            if (thread / "comm").read_text().startswith(name)
+            if thread_name(thread).startswith(name)
         }
         self.counters: list[dict[object, float]] = []
         self.blocked: defaultdict[int, Counter[str]] = defaultdict(Counter)
