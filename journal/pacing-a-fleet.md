@@ -25,7 +25,8 @@ Part of the gain in latency comes from the machine being less crowded. Producers
 
 The former rule spared any request of 12 KiB, which is most requests of wide events once they are paced. What matters is whether a *batch* may be full, since Java sends only one for each partition in a request.
 So such a batch gets one answer out at once, and so does a refused one, whose producer should hear of the new leader. A producer may have set a smaller limit than its library's. It would then fall behind,
-which the broker [already notices](../docs/kafka/priorities.md), and its connection is never paced again.
+which the broker [already notices](../docs/kafka/priorities.md), and its connection is left alone for 10 s, and eight times as long after each relapse.
+At first it was left alone for good, but then one stall of the disk would have ended the pacing of a whole fleet.
 
 A full window used to make the broker stop lingering, for the sake of librdkafka. A paced producer's window is always full, so that no longer counts.
 

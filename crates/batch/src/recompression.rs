@@ -1,7 +1,7 @@
 //! Batches that are stored in zstd, whatever their producers' codec.
 //!
 //! Wide events fit no [columns](crate::Columns), and lz4 only halves them, since it cannot shorten their ids and
-//! numbers. zstd halves them again. Such a batch keeps its header, with a codec that Kafka does not have, and its
+//! numbers. zstd nearly halves them again. Such a batch keeps its header, with a codec that Kafka does not have, and its
 //! records byte for byte. Only a broker makes one, and no client is ever sent one. See journal/recompressing.md.
 
 use crate::columns::MAX_PLAIN_BYTES;

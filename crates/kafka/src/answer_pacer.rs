@@ -32,6 +32,9 @@ const MIN_REQUESTS_PER_CORE_SECOND: u32 = 650;
 /// A shorter interval than a usual linger would change nothing.
 const MIN_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_INTERVAL: Duration = Duration::from_millis(40);
+/// A producer that has fallen behind is left alone for this long, and for longer if it does so again within that.
+const FIRST_EXEMPTION: Duration = Duration::from_secs(10);
+const RELAPSE_TIME: Duration = Duration::from_secs(60);
 /// With CPU to spare, jobs' producers are slowed to this many requests in all.
 const INPUT_REQUESTS_PER_SECOND: u32 = 8_000;
 
@@ -58,7 +61,8 @@ pub struct Pace {
     counted_until: Option<Instant>,
     /// So many answers are followed by no pause.
     free_answers: usize,
-    has_fallen_behind: bool,
+    /// Until when it is not paced because it fell behind, and for how long that was granted.
+    exemption: Option<(Instant, Duration)>,
 }
 
 impl Pace {
@@ -67,13 +71,23 @@ impl Pace {
         self.free_answers = CLIENT_WINDOW.min(self.free_answers + 1);
     }
 
-    /// Notes that the producer's records come ever later. Its batches may be limited to less than is usual.
-    pub fn note_backlog(&mut self) {
-        self.has_fallen_behind = true;
+    /// Notes that the producer's records come ever later. Usually the log has stalled. But if that happens again as
+    /// soon as it is paced, its batches are probably limited to less than is usual.
+    pub fn note_backlog(&mut self, now: Instant) {
+        let length = match self.exemption {
+            Some((until, length)) if now < until => length,
+            Some((until, length)) if now < until + RELAPSE_TIME => 8 * length,
+            _ => FIRST_EXEMPTION,
+        };
+        self.exemption = Some((now + length, length));
+    }
+
+    fn is_exempt(&self, now: Instant) -> bool {
+        self.exemption.is_some_and(|(until, _)| now < until)
     }
 
     /// Whether the pause before the next answer is waived.
-    pub fn take_free_answer(&mut self) -> bool {
+    fn take_free_answer(&mut self) -> bool {
         self.free_answers.checked_sub(1).map(|left| self.free_answers = left).is_some()
     }
 }
@@ -92,13 +106,14 @@ impl AnswerPacer {
         feeds_job: bool,
         open_requests: usize,
     ) -> Option<Instant> {
+        let now = Instant::now();
         if pace.take_free_answer()
-            || pace.has_fallen_behind
+            || pace.is_exempt(now)
             || !(2..=CLIENT_WINDOW).contains(&open_requests)
         {
             return None;
         }
-        self.0.lock().next_answer(Instant::now(), pace, feeds_job, CpuTime::read)
+        self.0.lock().next_answer(now, pace, feeds_job, CpuTime::read)
     }
 }
 
@@ -243,8 +258,21 @@ mod tests {
     fn each_pressing_request_waives_one_pause_and_a_backlog_waives_all() {
         let (mut pressed, mut behind) = <(Pace, Pace)>::default();
         (0..2).for_each(|_| pressed.note_pressing_request());
-        behind.note_backlog();
+        behind.note_backlog(Instant::now());
         assert_eq!(pauses(pressed, [5; 3]), [false, false, true]);
         assert_eq!(pauses(behind, [5; 9]), [false; 9]);
+    }
+
+    #[test]
+    fn a_producer_is_paced_again_soon_after_a_stall_but_ever_later_if_pacing_holds_it_back() {
+        let (mut pace, mut now) = (Pace::default(), Instant::now());
+        let exempt_seconds = [0, 2, 2, 600].map(|paced_seconds| {
+            now += Duration::from_secs(paced_seconds);
+            pace.note_backlog(now);
+            let seconds = (0..).find(|&it| !pace.is_exempt(now + Duration::from_secs(it))).unwrap();
+            now += Duration::from_secs(seconds);
+            seconds
+        });
+        assert_eq!(exempt_seconds, [10, 80, 640, 10]);
     }
 }

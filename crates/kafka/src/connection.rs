@@ -121,7 +121,7 @@ fn note_backlog(
     let waiting = backlog.update(Instant::now(), open, is_unread);
     if !waiting.is_empty() {
         broker.pause_age(&waiting);
-        pace.note_backlog();
+        pace.note_backlog(Instant::now());
     }
     backlog.due()
 }
