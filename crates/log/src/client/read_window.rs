@@ -107,7 +107,8 @@ mod tests {
         for (ticks_apart, bytes) in [(1, 20 << 10), (30, usize::MAX)] {
             let mut feed = Feed::new(true);
             feed.run(100, 1, 2 << 20);
-            feed.run(300, ticks_apart, bytes);
+            // Credit that was given is never taken back, so this must use up the largest window.
+            feed.run(600, ticks_apart, bytes);
             assert!(feed.credit_bytes <= LEAST, "{}", feed.credit_bytes);
         }
     }
