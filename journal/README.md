@@ -30,7 +30,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | [no-mesh](no-mesh.md) | Up to 128 nodes, each leads. Nodes ask a few neighbours, and close unused connections. | Among 100 idle nodes, each had 254 connections, and now has 14. |
 | [detecting-once](detecting-once.md) | A new controller and a new reader build on the timeout that Raft has sat out. | A dark rack's tasks waited for three timeouts in a row. |
 | [at-full-size](at-full-size.md) | Where the time goes on separate machines, from 2,000,000 to 20,000,000 events/s. | The median is 1.6 times the limit. Busy hosts set the tail, and a takeover's indexes the cost of a failure. |
-| [crowds](crowds.md) | In a cluster of over 64 nodes, callers spare the control shard's machines. | 497 machines of one core start in 44 s. The controller's loss still costs 12 s. |
+| [crowds](crowds.md) | In a cluster of over 64 nodes, callers spare the control shard's machines. | 497 machines of one core start in 44 s. The controller's loss costs 6 s among 250, where it cost 19, and 12 s among 497. |
 | [slow-links](slow-links.md) | A node whose round trips are far longer than its peers' loses its work. | A link that only queued was never noticed. |
 | [paused-machines](paused-machines.md) | A process whose timers fire far later than its peers' loses its work. | A machine under a CPU quota kept its tasks for 17 s, or for ever. |
 | [the-fleets-load](the-fleets-load.md) | One generator makes the wide events of all three libraries, and each routine fault follows from the options. | The judge could not have seen three generators drift apart. Nothing was timed. |

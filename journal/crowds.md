@@ -66,11 +66,21 @@ The two medians differ mostly by the clocks of the load's machines, we think, si
 
 - **The new controller's core is still full for ten seconds,** at 4,000 packets a second in and 5,000 out. Its log's thread and its controller each got a twentieth of it. It took about 600 new connections. Who made them was not traced.
 - **Late first beats lengthen its patience,** here to 6.2 s. So the dead were found only by [the roll call](detecting-once.md), 3.4 to 5.3 s after it took office. That needs the new leaders' beats, which now wait their turn like any other.
-  Letting those go first is the next thing to try.
 - **Beats nearly fill that core at 500 machines,** by the count above. Once, with no fault, the control shard changed leaders five times in seven seconds. Charges did not notice. At 1,000 there would be about half as many beats again.
 - The start also took three leaders, and workers were given up by the hundred while they joined.
 - Each replica of the control shard keeps about 3,000 connections from the start, because a session never closes one that has carried a call.
 
 So a large cluster should still give those five nodes several cores. A standby that claims its task without the controller would take all of this off a click's path.
 
-**The next question for separate machines:** among 250, does a failover get shorter if nodes whose leads have changed call first, and all others wait until the controller has had time to start?
+## Letting new leaders call first gained nothing
+
+**The question for separate machines:** among 250, does a failover get shorter if nodes whose leads have changed call first, and all others wait until the controller has had time to start?
+[The patch](new-leaders-call-first.patch) does that, on `182dfa4d`. These are one run each of 35 s, in turn on the same 250 machines, with the same load and a dark rack of 25. Every answer was right.
+
+| | the job ran after | each second's p99 before the fault | the longest wait | the worst second's p99 |
+| --- | --- | --- | --- | --- |
+| `8e06e756` | 55 s | 83 to 333 | **5.9 s** | 3.5 s |
+| With the patch | 24 s | 152 to 331 | 5.8 s | 5.3 s |
+
+So the patch was not kept. The builds also differ by half an hour of other changes, and one start says little. The first row does show what sparing the control shard gained at this size: 19 s became 5.9, on other machines.
+These machines missed a p99 of 150 ms in many seconds before the fault.
