@@ -43,6 +43,8 @@ A job without event time that read the backlog of an earlier job passed its diso
 
 A job without a shuffle announced nothing at all, so a filter lost what its input knew. It now announces its age, but only once it has heard an announcement: a filter of clients' records keeps its partitions' order and its readers' latency.
 All its tasks read the announcements, even those without a partition of that input, since a reader waits for every task.
+The first version also counted tasks that have no partition at all, as when the output is wider than the input, so its readers closed no window.
+It also held billing's age for a job that writes its `budgets`, and a stop of that job would have stopped expiry. A job with event time now waits only for the writers of the inputs that have it.
 
 A deduplication by `PROCTIME()` has timers, so it announced its watermark, which is the log's time and says nothing of its input's order. The first attempt had it announce its age instead, and the third job still rejected 73 rows:
 the age passes rows that wait for their timers. An age now counts only once the watermark has passed the moment at which it was heard.

@@ -191,11 +191,12 @@ const RELAYS: [&str; 3] = [
      (SELECT *, ROW_NUMBER() OVER (PARTITION BY shop, ts ORDER BY arrival) AS r FROM seconds) WHERE r = 1",
 ];
 
+const RELAYED_COUNTS: &str = "INSERT INTO fives SELECT COUNT(*)
+    FROM TUMBLE(TABLE relayed, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_start, window_end";
+
 /// The jobs of a chain of three. The first gives a row for each shop and second, and the last counts those.
 fn chain(first: &str, relay: &str, tasks: u32) -> [Rehearsal; 3] {
-    let last = "INSERT INTO fives SELECT COUNT(*)
-        FROM TUMBLE(TABLE relayed, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY window_start, window_end";
-    [(tasks, first), (3, relay), (5, last)].map(|(tasks, insert)| {
+    [(tasks, first), (3, relay), (5, RELAYED_COUNTS)].map(|(tasks, insert)| {
         let tables = "DROP TABLE seconds; CREATE TABLE seconds (shop INT, n BIGINT, ts TIMESTAMP(3), arrival AS PROCTIME());
             CREATE TABLE relayed (shop INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts);";
         job(tasks, "", &format!("{tables} {insert}"))
@@ -295,4 +296,16 @@ fn windows_are_whole_while_their_writer_is_replaced_and_close_when_its_successor
     assert_eq!(sums(&mut writer, &mut reader), [0; 0]);
     (0..9).for_each(|second| pass_log_time(&mut reader, 4_000_000_000_000 + 1_000 * second));
     assert_eq!(sums(&mut writer, &mut reader), [5 * SHOPS]);
+}
+
+#[test]
+fn a_filter_whose_output_is_wider_than_its_input_holds_no_window_back() {
+    let [mut first, ..] = chain(FIRSTS[0], RELAYS[0], 8);
+    let tables = "CREATE TABLE seconds (shop INT, n BIGINT, ts TIMESTAMP(3)); SET 'partitions' = '8';
+        CREATE TABLE relayed (shop INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts); CREATE TABLE fives (n BIGINT);";
+    let relay = spec(&format!("{tables} SET 'tasks' = '8'; {}", RELAYS[0]));
+    let relay = Rehearsal::over(&[("seconds", PARTITIONS)], SQL, &relay).unwrap();
+    let reader = Rehearsal::with(SQL, &spec(&format!("{tables} {RELAYED_COUNTS}"))).unwrap();
+    sell_live(&mut first, 0..42);
+    assert_eq!(pass_backlog_on([first, relay, reader], 0, 1_000_000), [5 * SHOPS; 8]);
 }

@@ -170,6 +170,8 @@ impl AnnouncementReceiver {
     pub fn new(wiring: &PlannedJob, lanes: &[OperatorChain], inputs: &Inputs) -> Self {
         let graph = &lanes[0].graph;
         let relays = graph.last_announcing_stage > 0 || graph.only_relays();
+        // A job with event time waits only for the writers of the inputs that have it. Billing must not for its budgets'.
+        let has_event_time = graph.inlets.iter().any(|it| it.follows_writer());
         let followed = graph.inlets.iter().enumerate().filter(|it| it.1.frontier.is_none());
         let followed = followed.filter_map(|(inlet, it)| {
             let tag = tag_of(&wiring.job, &it.stream);
@@ -177,7 +179,7 @@ impl AnnouncementReceiver {
             // If one task of a job that only relays announces, all must.
             let (_, feed) = own.or(inputs.partitions().find(|_| graph.only_relays()))?;
             let moves_watermark = it.follows_writer();
-            (moves_watermark || relays).then_some(Followed {
+            (moves_watermark || relays && !has_event_time).then_some(Followed {
                 tag,
                 feed,
                 inlet,

@@ -1,6 +1,6 @@
 //! What a task tells the readers of one of its outputs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -112,8 +112,14 @@ impl AnnouncementSender {
     /// Those of the task that has these lanes, and this number in its stage.
     pub fn all(wiring: &PlannedJob, lanes: &[OperatorChain], number: u32) -> Vec<Self> {
         let (job, mut senders) = (&wiring.job, Vec::new());
-        let later = lanes.iter().enumerate().filter(|&(at, lane)| lane.stage > 0 || at == 0);
+        let later = lanes
+            .iter()
+            .enumerate()
+            .filter(|(at, it)| it.stage > 0 || *at == 0 && it.graph.only_relays());
         for (lane, OperatorChain { graph, stage, .. }) in later {
+            let Some((sender, count)) = place_among_senders(wiring, graph, *stage, number) else {
+                continue;
+            };
             let streams = job.plan.streams.iter().filter_map(|it| graph.announced_sinks(&it.name));
             for sinks in streams.filter(|sinks| sinks[0].stage == *stage) {
                 let clock = Watermark::least(sinks.iter().map(|it| it.clock.clone()).collect());
@@ -131,8 +137,8 @@ impl AnnouncementSender {
                     template: Announcement {
                         lineage: job.ticks().space(),
                         generation: job.id.0,
-                        sender: number,
-                        senders: wiring.layout.stages[*stage].tasks,
+                        sender,
+                        senders: count,
                         watermark: Time::MIN,
                         witnesses: Vec::new(),
                         witness_age: None,
@@ -261,6 +267,24 @@ impl Task {
             self.markers.commit(&mut self.changelog, parts, self.markers.progress());
         }
     }
+}
+
+/// A task's number among those of its stage that announce, and their count. If a job's outputs are wider than its inputs,
+/// some tasks of its first stage read nothing, and so would never have anything to say.
+fn place_among_senders(
+    wiring: &PlannedJob,
+    graph: &Graph,
+    stage: usize,
+    number: u32,
+) -> Option<(u32, u32)> {
+    let layout = &wiring.layout.stages[stage];
+    if stage > 0 {
+        return Some((number, layout.tasks));
+    }
+    let has_input = |at| graph.inlets.iter().any(|it| wiring.job.tag(&it.stream, at).is_some());
+    let owners = (0..).zip(&layout.owners).take_while(|it| has_input(it.0));
+    let readers = BTreeSet::from_iter(owners.map(|it| *it.1));
+    Some((readers.iter().position(|&it| it == number)? as u32, readers.len() as u32))
 }
 
 fn parse(data: &[u8]) -> Batch<'_> {
