@@ -11,6 +11,7 @@ use std::sync::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use super::decimal::MAX_PRECISION;
 use super::json::{self, for_each_field};
 use super::{Fault, Type, Value, cast};
 use crate::names::is_same_name;
@@ -270,6 +271,10 @@ impl Nested {
 fn part(json: &str, ty: Type) -> Value {
     match ty {
         Type::Nested(_) if json != "null" => Value::text(json),
+        // A result that was rounded up may have a digit more than its type.
+        Type::Decimal(_, scale) => {
+            json::read(json, Type::Decimal(MAX_PRECISION, scale)).expect("it is a decimal")
+        }
         _ => json::read(json, ty).expect("it was written as this type"),
     }
 }
