@@ -41,3 +41,4 @@ FLINK_QUERIES=$PWD/queries.txt cargo test --test sql flink_queries
 
 In the first run 24 of 116 queries differed. Eight were the order of a map's entries. In one, Flink gave the constant default of `LAG` where the earlier row had a null.
 In the other 15, Flink lacked rows or whole windows, always with an offset or in a zone. They agree once its watermark moves only at the end of the input, so that is how the script runs it. The cause in Flink was not traced.
+All 120 recorded queries then agreed, and so did the 298 that Flink ran of the second seed's 300.

@@ -5,9 +5,10 @@
 //! ```
 //!
 //! The two jobs get the same events in turn, so a busy machine slows both alike. Only the time in their tasks is
-//! counted, and their results must be equal.
+//! counted, and their results must be equal. The query `features` times those that have no twin in Rust.
 
 mod events;
+mod features;
 mod twins;
 
 use std::collections::HashMap;
@@ -104,6 +105,10 @@ fn main() -> Result<(), &'static str> {
     };
     let (count, turn_events) = (number(1, 1_000_000)?, number(2, 100)?);
     let name = arguments.first().map_or("all", String::as_str);
+    if name == "features" {
+        features::time_all(count, turn_events);
+        return Ok(());
+    }
     let queries = Vec::from_iter(QUERIES.iter().filter(|it| name == "all" || name == it.name));
     if queries.is_empty() {
         return Err(USAGE);
