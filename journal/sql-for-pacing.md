@@ -30,6 +30,8 @@ Rows wait in a sorted list for the watermark, and a timer takes 32 steps at a ti
 `IN` is a join that counts the subquery's equal rows as one. `NOT IN` needs a second join for SQL's rule about nulls, with all rows under one key, as in Flink. That came second at first, where it had to index its rows for retractions.
 With one hot key, 2,000 and 20,000 rows logged 125 and 250 bytes each, and 200,000 logged 426. The other join's index still grows so for a hot key.
 
+`cargo run --release --example query_cost -- features` prints what an event costs with each of these, and with [expiry](sql-state-ttl.md).
+
 ## Against Flink
 
 `tests/sql/flink/queries.py` runs generated queries as jobs in Flink 2.2.1, on 42 records around three changes of the clocks, and `cargo test --test sql flink_queries` compares their rows.

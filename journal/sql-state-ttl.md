@@ -34,3 +34,6 @@ Three cases would have given stale rows for good.
 Whether state expires is in the plan, and only the time is a parameter. State that was written without times cannot be given any, so `--replace` does not keep it across that change.
 
 **Tests.** `sql/tests/sql/expiry.rs` runs 16 queries live, and with a backlog, crashes and rescales, and compares their results. Flink cannot be the oracle, since its answers depend on its clock.
+
+Once, on processes, 40,000 records came in 20 s while two workers and a log leader were killed. A count and a deduplication with a time of 2 s had the rows that their records' logged times give.
+A new key's count then took 0.04 to 0.11 s while all partitions were busy, and 0.6 to 1.0 s while they were quiet. That is six samples each, of an unoptimized build on a loaded machine.
