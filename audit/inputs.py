@@ -82,7 +82,7 @@ def parse(stream, value):
             return None if stream in ("budgets", "adjustments") else ts | {"heartbeat": True}
         if stream == "adjustments":
             return ts | _adjustment(fields)
-        if stream == "budgets" and fields.get("cancel") is not None and fields["cancel"] is not False:
+        if stream == "budgets" and fields.get("cancel") not in (None, "") and fields["cancel"] is not False:
             return ts | {"advertiser": _id(fields["advertiser"]), "cancel": True} if fields["cancel"] is True else None
         return ts | {f: _id(fields[f]) for f in IDS[stream]} | {f: _whole(fields[f], most) for f, most in MONEY[stream].items()}
     except (ValueError, KeyError, RecursionError):

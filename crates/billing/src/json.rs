@@ -111,12 +111,13 @@ impl<'a> Field<'a> {
         matches!(self.value, Some(Value::Json("true")))
     }
 
-    /// A field that may be `true`, and is otherwise `false`, null or missing.
+    /// A field that may be `true`, and is otherwise `false` or [not given](Field::if_given).
     pub fn flag(self) -> Result<bool, String> {
-        match self.value {
-            None | Some(Value::Json("null" | "false")) => Ok(false),
+        let Some(field) = self.if_given() else { return Ok(false) };
+        match field.value {
+            Some(Value::Json("false")) => Ok(false),
             Some(Value::Json("true")) => Ok(true),
-            Some(_) => Err(self.error("is neither true nor false")),
+            _ => Err(field.error("is neither true nor false")),
         }
     }
 

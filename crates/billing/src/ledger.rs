@@ -95,6 +95,9 @@ struct Account {
     armed: Option<u64>,
 }
 
+/// Avro, Protobuf and Postgres hold a total in 63 bits. This leaves room for eight billion clicks of the highest price.
+const MAX_RAISED_TOTAL: u128 = 10_u128.pow(18);
+
 /// The adjustments that have been applied.
 struct Adjustments {
     stream: String,
@@ -164,6 +167,9 @@ impl Adjustments {
             Some(applied) => format!("adjustment_id was used before, with the amount {applied}"),
             None if total.checked_add_signed(amount.into()).is_none() => {
                 format!("amount would take the total of {total} below zero")
+            }
+            None if amount > 0 && total + amount as u128 > MAX_RAISED_TOTAL => {
+                format!("amount would take the total of {total} over {MAX_RAISED_TOTAL}")
             }
             None => {
                 self.amounts.insert(&key, amount);

@@ -78,6 +78,18 @@ fn one_that_would_go_below_zero_is_rejected_and_can_be_sent_again() {
 }
 
 #[test]
+fn no_adjustment_raises_a_total_beyond_what_every_format_holds() {
+    let mut job = start(BILLING, &[REFUNDS, ("output-format", "avro")]);
+    (0..1000).for_each(|it| adjust(&mut job, &it.to_string(), "acme", 10_i64.pow(15)));
+    adjust(&mut job, "too much", "acme", 1);
+    job.run();
+    charge(&mut job, "i", "acme", 5);
+    job.run();
+    adjust(&mut job, "refund", "acme", -1);
+    assert_eq!(["charges", "rejects"].map(|it| job.take_records(it).len()), [1002, 1]);
+}
+
+#[test]
 fn cutoffs_go_by_the_net_total_and_none_is_undone() {
     let mut job = with_a_total_of(100);
     job.send("budgets", "acme", &json!({"advertiser": "acme", "budget": 150, "ts": NOW}));
@@ -108,7 +120,8 @@ fn a_cancelled_budget_never_fires_and_a_later_one_does() {
     charge(&mut job, "i", "acme", 10);
     job.run();
     budget(&mut job, r#""budget":6,"cancel":false"#);
-    assert_eq!(column(&mut job, "cutoffs", "budget"), [6]);
+    budget(&mut job, r#""budget":7,"cancel":"""#);
+    assert_eq!(column(&mut job, "cutoffs", "budget"), [6, 7]);
     assert_eq!(column(&mut job, "rejects", "error"), ["cancel is neither true nor false"]);
 
     let mut old = start(BILLING_2, &[]);
