@@ -27,11 +27,20 @@ Turning `carry` on can be rolled back, and adding `adjustments` cannot. An upgra
 
 ## Costs
 
+Billing without these options was to cost no more than before, and **misses that by 1.1%**. `event_cost billing 100 4 10` under callgrind went from 4,187 to 4,234 instructions for each event, and from 22.5 to
+22.7 bytes of markers, with the same output. Each charge now remembers its click, and a held impression's flag is an enum. With `carry=advertiser,cpc` an event took 90% more, in builds without link-time
+optimisation. That is the slow case, since a field that billing also reads for itself rules out reading by columns. Other fields were not measured.
+
+An explanation of an archived charge took 3 ms at the median and 32 ms at most, in 1,000 requests to one node with about 40,000 remembered charges.
+
+With 72 MB of archives, a change of partitioner was refused for lack of room. After `job upgrade --param horizon=1m`, as the refusal advises, the archives were gone within seconds and the rescale ran.
+
 The new types first made billing's definition take 21 s in a debug build on a busy machine. The probe of stored types tries 256 values at each byte that may be a kind, and went through every variant of the enclosing enums for each.
 It now takes only the variants, options and lists that have that byte.
 
 ## What is left
 
+- `status` counts an adjustment that the ledger rejects twice among the records that were read.
 - An adjustment's id is remembered for good, in memory. That suits thousands a day, and not a stream of millions.
 - Whether a refund is too large depends on timing. A check from outside sent 200 clicks and, 5 s later, a refund of each, while the only worker was down. Between 67 and 76 refunds overtook their clicks and were
   rejected, and none was while the worker ran. A replay rejected 80 that the live job had applied. The cure is to hold a refund that is too large until every join task has passed its position in the log,
