@@ -80,7 +80,8 @@ pub enum InputGroup {
         is_ordered: bool,
     },
     /// Like `Ahead`, for the records that later stages have [rejected](crate::Job::reject).
-    ReturnedRejects,
+    #[serde(with = "tagline_log::format::VariantSince::<22>")]
+    ReturnedRejects(()),
 }
 
 impl InputGroup {

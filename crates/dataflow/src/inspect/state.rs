@@ -56,7 +56,7 @@ pub struct StateView {
     /// By store, then by the key's text, shorter first.
     pub entries: Vec<StateEntry>,
     /// The stores whose archives were not read, and may have more entries.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    #[serde(skip)]
     pub unread_archives: BTreeSet<String>,
 }
 

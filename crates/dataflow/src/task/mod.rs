@@ -207,7 +207,7 @@ impl Task {
 
         let takes_rejects = index == 0 && lanes[0].graph.returned_rejects.is_some();
         if let Some(tag) = wiring.job.returned_rejects().filter(|_| takes_rejects) {
-            inputs.add(tag, InputGroup::ReturnedRejects, Input::ReturnedRejects);
+            inputs.add(tag, InputGroup::ReturnedRejects(()), Input::ReturnedRejects);
         }
         separate_feeds(&mut inputs, binding, &lanes[0].graph);
 
