@@ -7,17 +7,19 @@ Peers normally supply them again. If every replica has lost the index of the sam
 
 **Cause.** A slice's stamp, offset and place are written once, in the index. Each entry is packed as its difference from the one before, and a rewrite took a block or a section either whole or not at all.
 
-**Fix, in part.** A rewrite now keeps what a block or a section lists before its first bad page (`store/src/table_compaction.rs`). It reports the same range as before, and the search that precedes any giving up narrows that to what is really missing.
+**Fix.** From format 22, each table ends with a parity page, the exclusive or of its other pages (`store/src/parity.rs`). A rewrite works out any one bad page of the index from it, so nothing is lost and no peer is asked.
+The page has a label of its own, and no index points into it.
+If that fails, a rewrite keeps what a block or a section lists before its first bad page. It reports the whole range, and the search that precedes any giving up narrows that to what is really missing.
 
-**What remains.** What the bad page lists is still lost, and so is the rest of its block or section, since nothing marks where the next entry begins. The slices cannot be found without the index: those that were moved into a table have no headers, and those in segments have no offsets.
-A second copy of the index would cure that. It was not built, since it would double what every checkpoint writes of the index, to guard against a fault that must strike every replica in the same range.
+**Options.** A second copy of the index would double what every checkpoint writes of it. An absolute base for each page would not save what the bad page itself lists.
+Parity for large tables only would leave a quiet store, whose tables are all small, as it was.
 
-**Tried: a parity page.** [The patch](damaged-index-parity.patch) ends each table with the exclusive or of its other pages, and a rewrite works out any one bad page of the index from it.
-That cures more than an absolute base for each page would, since it also saves what the bad page itself lists: its test damaged each page in turn, with 1, 7 and 60 tags, and lost none of 60 slices.
-It was not kept. Every cluster would write one more page for each table, and a checkpoint's tables are small: in `entries_in_value_logs_are_never_rewritten_however_their_lives_differ`, table writes rose to 6.5% of
-all writes, against that test's bound of 5%. It also changes the store's files for the first time since format 19. That buys nothing while a majority of the disks is whole, which the guarantees assume,
-and when all replicas are damaged in the same range, the slices' own bytes are far likelier to be hit than their index. It would be worth its cost for clusters with one replica.
+The parity page was first turned down for its cost. In `entries_in_value_logs_are_never_rewritten_however_their_lives_differ`, writes to tables rose to 6.5% of all, against a bound of 5%.
+That test has a checkpoint every 512 KiB, where a node has one every 256 MiB or ten seconds, so its tables have two or three pages. It is unchanged, and like most of the store's tests runs without parity, as format 21 does. The simulator runs with it, and another test bounds it at the usual sizes, to a thousandth of what is written.
 
-**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of an index in turn. Its two tests of what is kept fail without the fix. Its third is expected to fail, for what remains.
+**What remains.** With two bad pages in one table, or in a table from before format 22, what a bad page of the index lists is still lost, and so is the rest of its block or section. Nothing marks where the next entry begins,
+and the slices cannot be found without the index: those that were moved into a table have no headers, and those in segments have no offsets.
 
-**Cost.** A damaged block or section is read twice.
+**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of an index in turn, with 1, 7 and 60 tags, and loses none of 60 slices. Its last test is expected to fail, for what remains.
+
+**Cost.** 4 KiB for each table. A table with a damaged index is read whole.

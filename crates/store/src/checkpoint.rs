@@ -238,10 +238,7 @@ impl Store {
                 }
             }
         }
-        let filings = runs.into_values().map(|runs| {
-            let (number, trims) = (self.next_table(), self.shards.trims());
-            TableCompaction::new(number, Vec::new(), runs, trims, &self.config)
-        });
+        let filings = runs.into_values().map(|runs| self.begin_table(Vec::new(), runs));
         let (filings, mark) = (filings.collect(), self.logs.wal.written);
         self.cuts.cutting = Some(PendingCheckpoint { cut, mark, filings, tables: Vec::new() });
         let may_free_values = self.logs.has_open_values();

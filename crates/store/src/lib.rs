@@ -35,6 +35,7 @@ mod maintenance;
 mod manifest;
 mod memtable;
 mod page;
+mod parity;
 mod preallocate;
 mod quarantine;
 mod query;

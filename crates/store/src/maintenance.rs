@@ -8,10 +8,14 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tagline_log::Tag;
+
 use super::io_job::{IoFailure, MaintenanceJob, SpaceScan};
+use super::memtable::Run;
 use super::page::Unreadable;
+use super::parity::Parity;
 use super::scrub::Scrubber;
-use super::shard_meta::{Gap, Shard, Trims};
+use super::shard_meta::{Gap, Shard, ShardGeneration, Trims};
 use super::table::Table;
 use super::table_compaction::{Input, Loss, TableCompaction};
 use super::table_set::CompactionInputs;
@@ -46,6 +50,8 @@ pub(super) struct Maintenance {
     stuck_at: Option<WriteSeq>,
     paused_until: Duration,
     pub rewritten_bytes: u64,
+    /// Whether new tables get [parity](super::parity).
+    pub has_parity: bool,
     /// Files in use in which damage was seen or a read failed, each with the time when that began.
     pub suspects: BTreeMap<FileName, Duration>,
     pub kept: BTreeMap<u32, KeptTable>,
@@ -69,6 +75,7 @@ impl Maintenance {
             stuck_at: None,
             paused_until: Duration::ZERO,
             rewritten_bytes: 0,
+            has_parity: false,
             suspects: BTreeMap::new(),
             kept: BTreeMap::new(),
             scrubber: Scrubber::default(),
@@ -220,8 +227,7 @@ impl Store {
             segment_bytes: &segment_bytes,
         });
         (!inputs.is_empty()).then(|| {
-            let (number, trims) = (self.next_table(), self.shards.trims());
-            let mut rewrite = TableCompaction::new(number, inputs, Vec::new(), trims, &self.config);
+            let mut rewrite = self.begin_table(inputs, Vec::new());
             if let [Input { table, .. }] = &rewrite.inputs[..] {
                 let since = table.files().filter_map(|it| self.maintenance.suspects.get(&it)).min();
                 rewrite.may_skip_pages =
@@ -287,6 +293,17 @@ impl Store {
         if let Some(rewrite) = abandoned {
             rewrite.spare.into_iter().chain([rewrite.file()]).for_each(|it| self.folder.doom(it));
         }
+    }
+
+    pub(super) fn begin_table(
+        &mut self,
+        inputs: Vec<Input>,
+        runs: Vec<(ShardGeneration, Tag, Run)>,
+    ) -> TableCompaction {
+        let (number, trims) = (self.next_table(), self.shards.trims());
+        let mut table = TableCompaction::new(number, inputs, runs, trims, &self.config);
+        table.parity = self.maintenance.has_parity.then(|| Parity::new(self.pages.payload_bytes()));
+        table
     }
 
     /// Accounts for a step, and returns how much it wrote.

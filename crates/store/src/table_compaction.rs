@@ -1,9 +1,11 @@
 //! Making one table, a small step at a time, from runs in memory or from other tables.
 //!
 //! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
-//! slices are left out; damaged ones are left out and reported. Of a damaged section or block, what
-//! lies before its first bad page is kept, since no peer may have those slices either.
+//! slices are left out; damaged ones are left out and reported. A damaged section or block is mended
+//! from the table's [parity](super::parity), since no peer may have its slices either. If that fails,
+//! what lies before its first bad page is kept.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -13,6 +15,7 @@ use tagline_log::{Stamp, Tag};
 use super::io_job::{IoFailure, synced};
 use super::memtable::Run;
 use super::page::{Pages, Place};
+use super::parity::{Parity, Repair};
 use super::shard_meta::{ShardGeneration, Trims};
 use super::table::{Block, Layout, Section, Table, TableBuilder};
 use super::{FileName, StoreConfig, index_entry};
@@ -79,6 +82,8 @@ pub(super) struct TableCompaction {
     builder: TableBuilder,
     /// How much of the builder's pending payload has been written.
     flushed: usize,
+    /// Of the pages that have been written, if the table is to have any.
+    pub parity: Option<Parity>,
     /// About how long the table will be, from when the pieces are listed until this is taken.
     pub forecast_bytes: Option<u64>,
     /// A file that is to be renamed to the table, and written over.
@@ -112,6 +117,7 @@ impl TableCompaction {
             pieces: None,
             builder: TableBuilder::new(number, config.page_bytes, config.block_slices),
             flushed: 0,
+            parity: None,
             forecast_bytes: None,
             spare: None,
             pages_written: 0,
@@ -160,9 +166,18 @@ impl TableCompaction {
         let (payload, mut buffer) = (&rest[..step.min(rest.len())], Vec::new());
         if !payload.is_empty() {
             pages.pack((file, self.pages_written), [payload], |_| 0, &mut buffer);
+            let mut end = self.pages_written + pages.count_for(payload.len());
+            let mut parity = self.parity.clone();
+            if let Some(parity) = &mut parity {
+                parity.add(payload);
+                if pieces.is_empty() && payload.len() == rest.len() {
+                    parity.pack(pages, (file, end), &mut buffer);
+                    end += 1;
+                }
+            }
             pages.disk.write(file, pages.start_of(self.pages_written), &buffer)?;
             synced(pages.disk.sync(file))?;
-            self.pages_written += pages.count_for(payload.len());
+            (self.pages_written, self.parity) = (end, parity);
             self.flushed += payload.len();
         }
         if pieces.is_empty() && self.flushed == self.builder.pending.len() {
@@ -178,7 +193,7 @@ impl TableCompaction {
         let (mut pieces, mut losses) = (self.list_runs(pages), Vec::new());
         for Input { table, moves_all } in &self.inputs.clone() {
             let places: Vec<Place> = table.sections.iter().map(|it| table.place_of(it)).collect();
-            for (section, bytes) in table.sections.iter().zip(self.fetch(pages, &places)?) {
+            for (section, bytes) in table.sections.iter().zip(self.fetch_index(pages, &places)?) {
                 let Section { tenancy, first, last: through, .. } = *section;
                 let blocks = match bytes.as_deref().and_then(Section::decode) {
                     Some(blocks) => blocks,
@@ -310,6 +325,26 @@ impl TableCompaction {
         }
     }
 
+    /// Fetches sections or blocks of the inputs, and mends those that it can.
+    fn fetch_index(
+        &mut self,
+        pages: &Pages,
+        places: &[Place],
+    ) -> Result<Vec<Option<Bytes>>, IoFailure> {
+        let mut fetched = self.fetch(pages, places)?;
+        let mut repairs = BTreeMap::new();
+        for (bytes, &place) in fetched.iter_mut().zip(places).filter(|(it, _)| it.is_none()) {
+            let input = self.inputs.iter().find(|it| it.table.file() == place.file);
+            let table = &input.expect("an index is an input's").table;
+            let repair = match repairs.entry(place.file) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(unknown) => unknown.insert(Repair::of(pages, table)?),
+            };
+            *bytes = repair.as_ref().map(|it| it.fetch(pages, place)).transpose()?.flatten();
+        }
+        Ok(fetched)
+    }
+
     /// The bytes of a place that lie before its first damaged page.
     fn intact_start(&mut self, pages: &Pages, place: Place) -> Result<Bytes, IoFailure> {
         let (mut parts, mut offset, end) = (Vec::new(), place.offset, place.offset + place.len);
@@ -326,8 +361,8 @@ impl TableCompaction {
             Source::Memory(_) | Source::FullRun(_) => None,
             Source::Table(block, file) => Some(block.place_in(*file)),
         };
-        let mut blocks =
-            self.fetch(pages, &pieces.iter().filter_map(place).collect::<Vec<_>>())?.into_iter();
+        let places = Vec::from_iter(pieces.iter().filter_map(place));
+        let mut blocks = self.fetch_index(pages, &places)?.into_iter();
         let load = |piece: &&Piece| {
             let (packed, is_whole) = match &piece.source {
                 Source::Memory(packed) | Source::FullRun(packed) => (packed.clone(), true),

@@ -10,9 +10,9 @@ use crate::harness::{Harness, SHARD, tag};
 
 const SLICES: usize = 60;
 
-/// Files slices of so many tags in a table that is only an index, and damages a page of that.
-/// Says how many slices can still be had. None if the table has no such page.
-fn salvaged(tags: u32, page: u64) -> Option<usize> {
+/// Files slices of so many tags in a table that is only an index, and damages a page of that, and perhaps its parity.
+/// Says how many slices can still be had. None if the index has no such page.
+fn salvaged(tags: u32, page: u64, has_parity: bool) -> Option<usize> {
     let (disk, never) = (MemoryDisk::new(0), Duration::from_secs(3600));
     let config = StoreConfig {
         block_slices: 256,
@@ -23,8 +23,9 @@ fn salvaged(tags: u32, page: u64) -> Option<usize> {
         roomy_settle_time: never,
         ..StoreConfig::tiny()
     };
-    let offset = page * u64::from(config.page_bytes);
+    let page_bytes = u64::from(config.page_bytes);
     let mut rig = Harness::with(Arc::new(disk.clone()), config);
+    rig.store.note_format(22);
     let written =
         Vec::from_iter((0..SLICES as u32).flat_map(|nth| rig.write(&[(tag(nth % tags), 600)])));
     rig.settle();
@@ -32,7 +33,11 @@ fn salvaged(tags: u32, page: u64) -> Option<usize> {
     let tables = Vec::from_iter(files.filter(|it| matches!(it.0, FileName::Table(_))));
     let [(table, len)] = tables[..] else { panic!("{tables:?}") };
     assert!(len < 100 * SLICES as u64, "slices were moved into the table");
-    disk.flip_bit_at(table, Some(offset).filter(|&it| it < len)?);
+    let parity = len - page_bytes;
+    disk.flip_bit_at(table, Some(page * page_bytes).filter(|&it| it < parity)?);
+    if !has_parity {
+        disk.flip_bit_at(table, parity);
+    }
     rig.settle();
 
     let mut found = Vec::new();
@@ -51,25 +56,33 @@ fn salvaged(tags: u32, page: u64) -> Option<usize> {
     Some(found.len())
 }
 
-fn salvaged_by_page(tags: u32) -> Vec<usize> {
-    (0..).map_while(|page| salvaged(tags, page)).collect()
+fn salvaged_by_page(tags: u32, has_parity: bool) -> Vec<usize> {
+    (0..).map_while(|page| salvaged(tags, page, has_parity)).collect()
 }
 
 #[test]
 fn what_a_block_lists_before_its_damaged_page_is_kept() {
-    let counts = salvaged_by_page(1);
+    let counts = salvaged_by_page(1, false);
     assert!(counts.iter().any(|&it| it > SLICES / 2), "{counts:?}");
 }
 
 #[test]
 fn what_a_section_lists_before_its_damaged_page_is_kept() {
-    let counts = salvaged_by_page(SLICES as u32);
+    let counts = salvaged_by_page(SLICES as u32, false);
     assert!(counts.last() > Some(&(SLICES / 2)), "{counts:?}");
+}
+
+#[test]
+fn no_one_damaged_page_of_an_index_loses_a_slice() {
+    for tags in [1, 7, SLICES as u32] {
+        let counts = salvaged_by_page(tags, true);
+        assert!(counts.len() > 1 && counts.iter().all(|&it| it == SLICES), "{tags}: {counts:?}");
+    }
 }
 
 /// If that happens to the same slices on every replica, they can only be given up.
 #[test]
 #[should_panic(expected = "intact slices are out of reach")]
-fn known_issue_slices_that_a_damaged_page_of_the_index_lists_cannot_be_found() {
-    assert!(salvaged(1, 0).unwrap() == SLICES, "intact slices are out of reach");
+fn known_issue_two_damaged_pages_of_one_table_hide_the_slices_that_they_list() {
+    assert!(salvaged(1, 0, false).unwrap() == SLICES, "intact slices are out of reach");
 }

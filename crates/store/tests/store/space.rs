@@ -70,6 +70,22 @@ fn entries_in_value_logs_are_never_rewritten_however_their_lives_differ() {
 }
 
 #[test]
+fn at_the_usual_sizes_parity_adds_under_a_thousandth_to_what_is_written() {
+    let [without, with] = [21, 22].map(|format| {
+        let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), StoreConfig::default());
+        rig.store.note_format(format);
+        for key in (0..3).cycle().take(1500) {
+            rig.value_log_key = Some(key);
+            rig.write(&[(tag(key), 50_000)]);
+        }
+        rig.wait(Duration::from_secs(120));
+        rig.store.usage()
+    });
+    let parity_bytes = with.rewritten_bytes - without.rewritten_bytes;
+    assert!((1..with.written_bytes / 1000).contains(&parity_bytes), "{with:?}, {without:?}");
+}
+
+#[test]
 fn a_store_with_room_to_spare_lets_slices_die_where_they_are_and_one_without_moves_them() {
     let rewritten_bytes = |max_disk_bytes| {
         let (roomy_settle_time, low_space_bytes) = (Duration::from_secs(8), 1 << 20);
