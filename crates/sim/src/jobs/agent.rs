@@ -179,8 +179,11 @@ impl Program for Agent {
                 self.last_asker += 1;
                 let asker = Asker(self.last_asker);
                 self.open.insert(asker, (connection, id));
-                self.lines.insert(connection, asker);
-                match (decode(&body), controller) {
+                let request = decode(&body);
+                if matches!(request, Some(Request::Worker(_))) {
+                    self.lines.insert(connection, asker);
+                }
+                match (request, controller) {
                     (Some(Request::Worker(beat)), Some(it)) => it.handle_worker(now, asker, &beat),
                     (Some(Request::Node(beat)), Some(it)) => it.handle_node(now, asker, &beat),
                     _ => self.replies.push_back((asker, Reply::NotController)),

@@ -185,8 +185,11 @@ impl Program for Agent {
             ClientContext::Question(connection, id, body) => {
                 let asker = self.next_asker();
                 self.open.insert(asker, (connection, id));
-                self.lines.insert(connection, asker);
-                match (decode(&body), self.controller()) {
+                let request = decode(&body);
+                if matches!(request, Some(Request::Worker(_))) {
+                    self.lines.insert(connection, asker);
+                }
+                match (request, self.controller()) {
                     (Some(Request::Worker(beat)), Some(it)) => it.handle_worker(now, asker, &beat),
                     (Some(Request::Node(beat)), Some(it)) => it.handle_node(now, asker, &beat),
                     (Some(Request::CatalogBeyond { version, branch }), _) => {
