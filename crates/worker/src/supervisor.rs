@@ -137,13 +137,15 @@ impl Supervisor {
         self.threads.entry(id).or_insert(Thread { is_private, ..Thread::default() })
     }
 
-    /// Tasks that run and tasks that follow are each spread evenly.
+    /// Tasks that run and tasks that follow are each spread evenly. A standby will run where it is, so it also
+    /// keeps away from the tasks that run.
     fn emptiest(&mut self, duty: AssignedTask) -> &mut Thread {
         let is_alike = |other: &&AssignedTask| {
             (**other == AssignedTask::Standby) == (duty == AssignedTask::Standby)
         };
         let cost = |thread: &&mut Thread| {
-            (thread.stuck >= REPORT_AFTER, thread.tasks.values().filter(is_alike).count())
+            let alike = thread.tasks.values().filter(is_alike).count();
+            (thread.stuck >= REPORT_AFTER, alike, thread.tasks.len())
         };
         let shared = self.threads.values_mut().filter(|thread| !thread.is_private);
         shared.min_by_key(cost).expect("a worker has at least one thread")
@@ -222,6 +224,16 @@ mod tests {
             supervisor.assign(duties(&[2, 1], hangs));
             assert_eq!(seats(&supervisor), expected);
         }
+    }
+
+    /// A task that moves is a standby first.
+    #[test]
+    fn tasks_that_arrive_one_by_one_as_standbys_end_up_on_different_threads() {
+        let mut supervisor = Supervisor::new(3);
+        for claims in [&[1][..], &[1, 0], &[1, 1], &[1, 1, 0], &[1, 1, 1]] {
+            supervisor.assign(duties(claims, 0));
+        }
+        assert_eq!(seats(&supervisor), [(0, vec![0]), (1, vec![1]), (2, vec![2])]);
     }
 
     #[test]
