@@ -18,6 +18,8 @@ pub(crate) struct LastHeartbeat {
     pub failing: BTreeSet<(JobId, u32)>,
     /// What its running tasks take.
     pub usage: Vec<(TaskId, Usage)>,
+    /// The state of each running task that has mostly such as is fetched on demand.
+    pub on_demand_bytes: Vec<(TaskId, u64)>,
     /// What its tasks say of their jobs' rescales.
     pub handovers: BTreeMap<TaskId, HandoverReport>,
     /// Whether it waits to be rid of its tasks, so that it can stop.
@@ -35,10 +37,16 @@ impl LastHeartbeat {
             let bytes = report.memory_bytes.max(report.state_bytes);
             Some((*task, [millicores.into(), bytes.min(MAX_BYTES)]))
         });
+        let on_demand_bytes = beat.reports.iter().filter_map(|(task, report)| {
+            let is_most = report.on_demand_bytes >= report.state_bytes / 4 * 3;
+            let bytes = if is_most { report.on_demand_bytes } else { 0 };
+            (report.phase == Phase::Running && report.state_bytes > 0).then_some((*task, bytes))
+        });
         let handovers = beat.reports.iter().filter_map(|it| Some((it.0, it.1.handover.clone()?)));
         Self {
             handovers: handovers.collect(),
             usage: usage.collect(),
+            on_demand_bytes: on_demand_bytes.collect(),
             following: that(|it| it.phase == Phase::Following && it.hang.is_none()).collect(),
             failing: that(|it| it.error.is_some()).map(|(task, it)| (task.job, it)).collect(),
             is_leaving: beat.leaving,

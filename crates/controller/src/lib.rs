@@ -6,6 +6,7 @@
 
 mod agent;
 mod assignments;
+mod auto_standbys;
 mod bootstrap;
 mod catalog_search;
 mod catalog_writer;

@@ -260,7 +260,8 @@ impl Placer {
             self.moves.start(scene, seats, &near, &mut pool, is_halted);
             self.is_waiting |= seats.iter().any(|seat| seat.is_outdated);
             if scene.calm || starting {
-                let wanted = job.plan.standbys as usize;
+                let wanted =
+                    |task| job.plan.standbys.max(weights.auto_standbys.has(task).into()) as usize;
                 Self::choose_standbys(scene, seats, &near, &candidates, wanted);
             }
             seats.iter_mut().for_each(|seat| seat.warm_up(self.moves.target(seat.task)));
@@ -328,7 +329,7 @@ impl Placer {
         seats: &mut [TaskPlacement],
         near: &Locality,
         all: &[WorkerId],
-        wanted: usize,
+        wanted: impl Fn(TaskId) -> usize,
     ) {
         let mut loads = BTreeMap::<_, WorkerLoad>::new();
         // What each worker runs, and what it would take over from each other one.
@@ -348,8 +349,8 @@ impl Placer {
             let Some(worker) = seat.worker.filter(|_| !seat.is_outdated) else { continue };
             let apart = |it| it != worker && !(many_racks && scene.rack(it) == scene.rack(worker));
             seat.standbys.retain(|&it| apart(it) && !scene.wants_out(it));
-            seat.standbys.truncate(wanted);
-            while seat.standbys.len() < wanted {
+            seat.standbys.truncate(wanted(seat.task));
+            while seat.standbys.len() < wanted(seat.task) {
                 let free = |&it: &WorkerId| apart(it) && !seat.standbys.contains(&it);
                 let has_room = |&it: &WorkerId| {
                     let own = own.get(&Some(it)).unwrap_or(&0);

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tagline_metadata::{Catalog, TaskId, TaskPlan, WorkerId};
 
+use super::auto_standbys::AutoStandbys;
 use super::last_heartbeat::LastHeartbeat;
 
 /// How often weights are looked at in a cluster that is otherwise settled.
@@ -69,6 +70,7 @@ pub(crate) struct Weights {
     basis: BTreeMap<TaskId, Usage>,
     /// The tasks that have a significant amount of state, or whose stage's median has.
     large: BTreeSet<TaskId>,
+    pub auto_standbys: AutoStandbys,
     /// Since when every review has found some weight off.
     off_since: Option<Duration>,
     reviewed_at: Duration,
@@ -89,7 +91,7 @@ impl Weights {
         now >= self.reviewed_at + REVIEW_PERIOD
     }
 
-    /// Takes in the workers' latest measurements, and says whether the weights have changed.
+    /// Takes in the workers' latest measurements, and says whether the weights or the wanted standbys have changed.
     pub fn review(
         &mut self,
         now: Duration,
@@ -120,7 +122,7 @@ impl Weights {
         if has_changed {
             (self.current, self.basis, self.off_since) = (fresh, basis, None);
         }
-        has_changed
+        self.auto_standbys.review(catalog, words) || has_changed
     }
 
     /// Each task's usage, or its stage's median if it is unknown or within half again of that.

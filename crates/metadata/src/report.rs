@@ -114,6 +114,9 @@ pub struct TaskReport {
     /// Set if it holds state for the job's grace.
     #[serde(with = "FieldSince::<22>")]
     pub reach: Option<crate::Reach>,
+    /// The part of its state of which a takeover reads only the indexes.
+    #[serde(with = "FieldSince::<22>")]
+    pub on_demand_bytes: u64,
     /// The [`AssignedTasks::reconnections`] since which the log has confirmed that.
     #[serde(skip)]
     pub reconnections: u32,

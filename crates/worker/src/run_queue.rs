@@ -4,7 +4,8 @@
 //!
 //! Tasks take turns in order. But one task after a shuffle may have a large share of all events,
 //! and on an overloaded thread an equal share of turns would leave it ever further behind the tasks
-//! that feed it. So those that cannot keep up with their shuffle get every other turn.
+//! that feed it. So those that cannot keep up with their shuffle get every other turn. So do those
+//! that are taking over, since none of their events is served until they have read their state.
 
 use std::collections::VecDeque;
 

@@ -1,6 +1,7 @@
 //! Tasks with much state are taken over by many workers at once, and return to their leader's machine later.
 
 use tagline_log::ShardId;
+use tagline_metadata::{Change, Edit, Setting};
 
 use crate::world::{Usage, World, millis, plan};
 
@@ -43,4 +44,57 @@ fn small_tasks_go_straight_to_the_machine_of_their_next_leader() {
     world.kill(1);
     world.run(millis(500));
     assert_eq!(count_busy(&world), 4);
+}
+
+fn count_standbys(world: &World) -> usize {
+    world.catalog.assignments.values().map(|it| it.standbys.len()).sum()
+}
+
+/// Only task 0 is large. Its state halves after 30 s, and again after 60.
+fn with_one_large_task() -> World {
+    let mut world = cells(|task, now| match (task, now.as_secs()) {
+        (0, ..30) => (50, 200 << 20),
+        (0, ..60) => (50, 100 << 20),
+        _ => (50, 50 << 20),
+    });
+    assert_eq!(count_standbys(&world), 0, "state that must be kept whole gets none");
+    world.is_on_demand = true;
+    world.run(millis(10_000));
+    assert_eq!(count_standbys(&world), 1);
+    world
+}
+
+#[test]
+fn a_task_with_many_keys_is_taken_over_by_a_standby_beside_its_next_leader() {
+    let mut world = with_one_large_task();
+    let catalog = world.catalog.clone();
+    let (task, before) = catalog.assignments.iter().find(|it| it.0.index == 0).unwrap();
+    let next_leader = catalog.shards[&ShardId(1)].replicas[1];
+    assert_eq!(catalog.workers[&before.standbys[0]].host, catalog.nodes[&next_leader].host);
+    world.kill(1);
+    world.run(millis(500));
+    assert_eq!(world.catalog.assignments[task].worker, before.standbys[0]);
+}
+
+#[test]
+fn such_a_standby_stays_until_the_state_is_well_below_the_limit() {
+    let mut world = with_one_large_task();
+    world.replace_controller();
+    world.run(millis(30_000));
+    assert_eq!(count_standbys(&world), 1);
+    world.run(millis(20_000));
+    assert_eq!(count_standbys(&world), 0);
+}
+
+#[test]
+fn such_standbys_can_be_turned_off() {
+    let mut world = with_one_large_task();
+    let mut upgraded = world.catalog.clone();
+    upgraded.apply(&Change::Format(22));
+    world.restore(&upgraded);
+    world.run(millis(10_000));
+    assert_eq!(count_standbys(&world), 1);
+    world.edit(Edit::Configure(vec![Setting::AutoStandbys(false)])).unwrap();
+    world.run(millis(6000));
+    assert_eq!(count_standbys(&world), 0);
 }

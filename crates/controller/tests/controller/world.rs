@@ -66,6 +66,8 @@ pub struct World {
     pub dead_shard: Option<ShardId>,
     pub beats: u64,
     pub usage: Option<Usage>,
+    /// Whether that state is fetched on demand.
+    pub is_on_demand: bool,
     askers: BTreeMap<Asker, usize>,
     verdicts: BTreeMap<Asker, Result<u64, Rejection>>,
     counter: u64,
@@ -147,6 +149,7 @@ impl World {
             dead_shard: None,
             beats: 0,
             usage: None,
+            is_on_demand: false,
             askers: BTreeMap::new(),
             verdicts: BTreeMap::new(),
             counter: 0,
@@ -297,6 +300,7 @@ impl World {
                     doubted_claim: process.doubted_claim,
                     millicores: usage.map(|usage| usage.0),
                     state_bytes: usage.map_or(0, |usage| usage.1),
+                    on_demand_bytes: usage.filter(|_| self.is_on_demand).map_or(0, |usage| usage.1),
                     hang: process.hangs.get(&task).copied().filter(|hang| hang.duty == *duty),
                     lag: if process.stalled == Some(task) {
                         self.now.as_secs()

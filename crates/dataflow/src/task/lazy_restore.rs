@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use tagline_log::{Slice, Stamp};
-use tagline_state::{Fetch, Memory, Unavailable};
+use tagline_state::{Fetch, Memory, Store, Unavailable};
 
 use super::marker::{commits_in, replay_start};
 use super::{Task, TaskError};
@@ -37,6 +37,16 @@ impl Task {
             tracing::debug!(task = ?self.id, %start, "replaying only the recent markers");
         }
         Ok(start)
+    }
+
+    /// Has a standby leave the older entries of the stores that are fetched on demand in the log.
+    pub fn keep_only_indexes(&mut self) {
+        self.changelog.arenas().for_each(|mut arena| arena.keep_only_indexes());
+    }
+
+    /// The size of the live state in those stores.
+    pub(super) fn on_demand_bytes(&self) -> u64 {
+        self.changelog.arenas().filter(|it| it.is_on_demand).map(|it| it.live_bytes()).sum()
     }
 
     /// Notes that the replay starts at the oldest marker that is retained after all.

@@ -73,6 +73,8 @@ impl Task {
         (report.records, report.markers, report.latencies) = (records, markers, latencies);
         report.is_committing = !self.markers.is_saved_to(self.markers.end());
         report.state_bytes = self.changelog.live_bytes();
+        report.on_demand_bytes =
+            if self.graph().cluster_format.has(22) { self.on_demand_bytes() } else { 0 };
         report.reach = super::room::reach(&self.lanes, &self.changelog, self.markers.end());
         report.memory_bytes = self.memory_bytes();
         let readers = self.lanes.iter().filter(|lane| lane.stage == 0);

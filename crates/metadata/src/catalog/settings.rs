@@ -1,7 +1,7 @@
 //! Choices that hold for a whole cluster, and are changed one by one.
 
 use serde::{Deserialize, Serialize};
-use tagline_log::FieldSince;
+use tagline_log::{FieldSince, VariantSince};
 
 /// Choices that hold for a whole cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct Settings {
     /// How many replicas each data shard should have, unless it is as many as they were created with.
     #[serde(with = "FieldSince::<19>")]
     pub replicas: Option<u8>,
+    /// Whether a task whose indexes are slow to load gets a standby, although its job has none. It does unless this is set.
+    #[serde(with = "FieldSince::<22>")]
+    pub auto_standbys: Option<bool>,
 }
 
 impl Default for Settings {
@@ -27,6 +30,7 @@ impl Default for Settings {
             heal_after_ms: 30_000,
             colocate: true,
             replicas: None,
+            auto_standbys: None,
         }
     }
 }
@@ -44,9 +48,17 @@ pub enum Setting {
     Colocate(bool),
     /// For [`Settings::replicas`].
     Replicas(u8),
+    /// For [`Settings::auto_standbys`].
+    #[serde(with = "VariantSince::<22>")]
+    AutoStandbys(bool),
 }
 
 impl Settings {
+    /// See [`Settings::auto_standbys`].
+    pub fn has_auto_standbys(&self) -> bool {
+        self.auto_standbys.unwrap_or(true)
+    }
+
     /// These settings with `changes`, and the others as they are.
     pub(crate) fn with(mut self, changes: &[Setting]) -> Self {
         for &change in changes {
@@ -56,6 +68,7 @@ impl Settings {
                 Setting::HealAfterMs(it) => self.heal_after_ms = it,
                 Setting::Colocate(it) => self.colocate = it,
                 Setting::Replicas(it) => self.replicas = Some(it),
+                Setting::AutoStandbys(it) => self.auto_standbys = Some(it),
             }
         }
         self

@@ -181,12 +181,22 @@ impl Blocks {
             let Some(extent) = self.memory.cache().write(bytes) else { return false };
             self.set_body(number, Body::InCache(extent));
         }
+        self.forget_evicted();
+        true
+    }
+
+    /// Drops the bytes of a block that a saved index describes.
+    pub fn release(&mut self, number: u64) {
+        self.set_body(number, Body::InLog);
+        self.forget_evicted();
+    }
+
+    fn forget_evicted(&mut self) {
         while let Some(&first) = self.evictable.front()
             && !matches!(self.get(first), Some(Block { body: Body::InMemory(_), .. }))
         {
             self.evictable.pop_front();
         }
-        true
     }
 
     /// A block's bytes. If they are not on this machine, the task's turn is abandoned.

@@ -246,6 +246,7 @@ impl Store for BlockStore {
         }
         let end = self.ring.live().end;
         self.unlogged.unsaved.extend(first_applied.map(|first| (place, first..end)));
+        self.release_old_blocks();
         // A standby has no turns in which to do this.
         (0..steps).take_while(|_| self.cool()).for_each(drop);
         Ok(())

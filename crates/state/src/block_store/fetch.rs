@@ -12,6 +12,9 @@ use super::blocks::{Body, checksum};
 use super::delta::Delta;
 use crate::encoding::{DecodeError, Time};
 
+/// A replay that keeps only indexes still keeps the newest of so many parts of the blocks, which most events ask for.
+const KEPT_PARTS: u64 = 16;
+
 /// Consecutive markers of a changelog, by the stamps of the first and the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Span {
@@ -82,6 +85,26 @@ impl BlockStore {
         let Some(summary) = block.map(|block| block.summary) else { return false };
         self.fetches.ask(Span { from: summary.from.stamp, through: summary.through }, number);
         true
+    }
+
+    /// Has the rest of its replay keep the fingerprints of older blocks, and not their entries. It is then
+    /// as if it had just loaded its indexes. It does nothing to a store that is not fetched on demand.
+    pub fn keep_only_indexes(&mut self) {
+        self.released_end = self.is_on_demand.then_some(0);
+    }
+
+    pub(super) fn release_old_blocks(&mut self) {
+        let (Some(released_end), live) = (self.released_end, self.ring.live()) else { return };
+        let kept = (self.live_blocks() / KEPT_PARTS).max(self.sizes().index_blocks as u64);
+        let sealed_end = self.seals.saved.back().map_or(0, |&(end, _)| end);
+        let end = sealed_end.min(live.end.saturating_sub(kept));
+        for number in released_end.max(live.start)..end {
+            let body = self.ring.get(number).map(|block| &block.body);
+            if matches!(body, Some(Body::InMemory(_) | Body::InCache(_))) {
+                self.ring.release(number);
+            }
+        }
+        self.released_end = Some(end);
     }
 
     /// Asks for the indexes that a replay of only the recent markers has not come to.

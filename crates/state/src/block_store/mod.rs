@@ -73,6 +73,8 @@ pub struct BlockStore {
     /// A replay keeps none.
     reviews: Reviews,
     is_replaying: bool,
+    /// Set in a replay that keeps only indexes: the blocks before this one have been left to the log.
+    released_end: Option<u64>,
     clocks: Clocks,
     live_bytes: u64,
     /// How many live fingerprints the index in memory has.
@@ -122,6 +124,7 @@ impl BlockStore {
             spare: Vec::new(),
             reviews: Reviews::default(),
             is_replaying: true,
+            released_end: None,
             clocks: Clocks::new(Grace::of(0), 0, ExpireBy::Watermark),
             live_bytes: 0,
             live_keys: 0,

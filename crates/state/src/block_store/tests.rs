@@ -125,6 +125,38 @@ impl Harness {
     }
 }
 
+/// Follows 100 s of a changelog, and takes over. Gives the bytes of memory and cache that it had until then.
+fn follow_and_take_over(keeps_only_indexes: bool) -> u64 {
+    let mut store = Harness::new(Sizes::USUAL, 3_600_000, 600_000, ExpireBy::Watermark);
+    store.feed(0..100, 3000, 600_000);
+    store.arena = (store.make)();
+    store.arena.is_on_demand = true;
+    if keeps_only_indexes {
+        store.arena.keep_only_indexes();
+    }
+    for (&place, delta) in &store.log {
+        store.arena.apply(place, delta).unwrap();
+        note_saved(&mut store.arena, place);
+    }
+    let bytes = store.arena.memory_bytes() as u64 + store.counts.cache_bytes.get();
+    store.arena.fetch_indexes();
+    assert!(!store.arena.is_fetching() && store.arena.is_restored());
+    store.arena.resume();
+
+    let has = |store: &mut Harness, number: Time| store.get(&number.to_le_bytes()).is_some();
+    assert!((290_000..300_000).all(|number| has(&mut store, number)));
+    assert_eq!(store.counts.log_bytes_read.get(), 0, "it has kept the newest entries");
+    assert!((0..290_000).all(|number| has(&mut store, number)));
+    bytes
+}
+
+#[test]
+fn a_standby_with_only_indexes_is_far_smaller_and_has_nothing_to_load() {
+    let [full, light] = [false, true].map(follow_and_take_over);
+    println!("{full} and {light} bytes for 300,000 entries");
+    assert!(light < full * 2 / 5, "{light} of {full} bytes");
+}
+
 fn note_saved(arena: &mut BlockStore, place: u64) {
     let stamp = Stamp(place + 1);
     let position = Position { stamp, ..Position::default() };

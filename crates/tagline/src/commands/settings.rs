@@ -34,6 +34,9 @@ pub struct Changes {
     /// Whether tasks are drawn to the machine that leads their home shard [at first: true]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     colocate: Option<bool>,
+    /// Whether a task with over 128 MiB of state gets a standby that keeps only its indexes, if its job has none [at first: true]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    auto_standbys: Option<bool>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -60,6 +63,7 @@ impl Changes {
             self.default_partitions.map(Setting::DefaultPartitions),
             self.heal_after.map(|it| Setting::HealAfterMs(tagline_stream::millis(it) as u64)),
             self.colocate.map(Setting::Colocate),
+            self.auto_standbys.map(Setting::AutoStandbys),
         ];
         changes.into_iter().flatten()
     }
@@ -81,5 +85,6 @@ async fn configure(
 }
 
 fn settings_of(catalog: &Catalog) -> Settings {
-    Settings { replicas: Some(catalog.data_replicas() as u8), ..catalog.settings }
+    let auto_standbys = Some(catalog.settings.has_auto_standbys());
+    Settings { replicas: Some(catalog.data_replicas() as u8), auto_standbys, ..catalog.settings }
 }

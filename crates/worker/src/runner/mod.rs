@@ -180,7 +180,8 @@ impl Runner {
 
     /// Why it needs its next turn.
     pub fn need(&self) -> Need {
-        match self.task.as_ref().is_some_and(Task::is_swamped) {
+        let is_taking_over = matches!(self.state, State::Restoring(..) | State::Indexing);
+        match is_taking_over || self.task.as_ref().is_some_and(Task::is_swamped) {
             true => Need::Swamped,
             false => Need::Ordinary,
         }
@@ -501,6 +502,9 @@ impl Runner {
             }
         };
         task.attach(&self.memory);
+        if self.duty == AssignedTask::Standby && self.job.plan.standbys == 0 {
+            task.keep_only_indexes();
+        }
         self.stop(link);
         let (tag, replay) = (task.changelog(), ChangelogReader::new(task.changelog()));
         (self.task, self.started_at) = (Some(task), now);
