@@ -21,6 +21,8 @@ use crate::{
 pub const TERM_JUMP: u64 = 1000;
 /// The nodes' clocks may be this far ahead of the operator's.
 const MAX_CLOCK_LEAD_MS: u64 = 60_000;
+/// After an outage, a shard believes clocks that are this far ahead.
+const MAX_LOG_LEAD_MS: u64 = 86_400_000;
 
 /// What it would take to have every shard serve again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -55,6 +57,9 @@ pub struct Plan {
     /// Just after all that these shards and the control shard have logged, and all earlier recoveries.
     #[serde(skip)]
     after_history_ms: u64,
+    /// Whether a restore or an earlier recovery has made offsets jump.
+    #[serde(skip)]
+    has_jumped: bool,
 }
 
 /// How one stopped shard would go on.
@@ -199,6 +204,8 @@ impl Plan {
         plan.shards = stopped.into_iter().map(plan_shard).collect();
         ([plan.wall_ms, plan.half_wall_ms], plan.after_history_ms) =
             times_ms(surveys, &plan.shards);
+        plan.has_jumped = surveys.iter().any(|it| !it.recoveries.is_empty())
+            || topology.shards.values().any(|it| it.offset_floor > 0);
         plan
     }
 
@@ -280,6 +287,17 @@ impl Plan {
         warned.into_iter().map(move |&shard| (shard, Command::DoubtSeals(lossy.clone())))
     }
 
+    /// The time by which offsets jump. It must rise even if a power cut has set every clock back. But the log's time
+    /// may be the wrong one, and a later restore would then give out lower offsets. Offsets that have never jumped
+    /// are far below those of any recent time, so the clocks are then enough.
+    fn jump_ms(&self) -> u64 {
+        let is_recent = self.wall_ms.saturating_add(MAX_LOG_LEAD_MS) >= self.after_history_ms;
+        match is_recent && !self.has_jumped {
+            true => self.wall_ms,
+            false => self.wall_ms.max(self.after_history_ms),
+        }
+    }
+
     /// The steps that restart the shards. Each must wait until its shard's [holds](ShardPlan::holds)
     /// are done.
     pub fn rewrites(&self) -> impl Iterator<Item = (NodeId, Order)> {
@@ -288,8 +306,7 @@ impl Plan {
             let recovery = Recovery {
                 shard: shard.shard,
                 plan,
-                // Offsets jump by this, so it must rise even if a power cut has set every clock back.
-                at_ms: self.wall_ms.max(self.after_history_ms),
+                at_ms: self.jump_ms(),
                 term: shard.highest_term.saturating_add(TERM_JUMP),
                 source: shard.source,
                 others: shard.others.clone(),

@@ -247,6 +247,24 @@ fn offsets_do_not_jump_by_a_clock_that_only_one_of_two_survivors_has_ahead() {
 }
 
 #[test]
+fn nor_do_they_jump_by_a_log_that_has_believed_clocks_which_were_ahead() {
+    let mut stage = Stage::group(3);
+    save_once(&mut stage);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.nodes().for_each(|node| stage.set_clock(node, 2 * 3_600_000));
+    start(&mut stage, &NODES[..3]);
+    save_once(&mut stage);
+    stage.run_for(ms(1000));
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.nodes().for_each(|node| stage.set_clock(node, 0));
+    start(&mut stage, &NODES[..2]);
+    stage.recover();
+    let survey = stage.node(KEEPER).unwrap().survey();
+    assert!(survey.logs[0].logged_ms > survey.wall_ms + 3_600_000, "the log's time is not ahead");
+    assert!(stage.recoveries()[0].at_ms <= survey.wall_ms);
+}
+
+#[test]
 fn nor_do_they_jump_less_because_one_of_two_survivors_has_a_slow_clock() {
     let mut stage = Stage::group(3);
     save_once(&mut stage);
