@@ -1,6 +1,6 @@
-# A large task gets a standby that keeps only its indexes
+# A large task can have a standby that keeps only its indexes
 
-**Decision.** A task with over 128 MiB of state that is fetched on demand gets a standby although its job has none, if workers run on several machines (`controller/src/auto_standbys.rs`).
+**Decision.** With `tagline settings --auto-standbys`, a task with over 128 MiB of state that is fetched on demand gets a standby although its job has none, if workers run on several machines (`controller/src/auto_standbys.rs`).
 That standby keeps the indexes and the newest sixteenth of the blocks (`state/src/block_store/fetch.rs`). A task that is taking over gets every other turn of its thread (`worker/src/run_queue.rs`).
 
 ## The problem
@@ -43,10 +43,11 @@ Most clicks are for recent impressions, so the newest blocks are kept. State tha
 | longest wait of a charge | 1,303 and 1,556 ms | **3,047 and 3,162 ms** |
 
 The first try took over at once, and then fell ever further behind. A worker spread its running tasks over its threads, and its standbys too, but each without regard to the other. So the first standby sat beside the first running task,
-and when it took over, two joins shared a thread while others were idle. A task that is moved is a standby first, so moved tasks piled up on the first thread in the same way. A standby now keeps away from the tasks that run (`worker/src/supervisor.rs`).
+and when it took over, two joins would share a thread while others were idle. That was found by reading, and fits the figures. A task that is moved is a standby first, so moved tasks piled up on the first thread in the same way. A standby now keeps away from the tasks that run (`worker/src/supervisor.rs`).
 
 ## What is left
 
+- **It was meant to be the default, and is not.** The benchmark was not repeated after that fix, so the only runs show a longer wait with the standby than without. Repeat them, and measure its CPU, before turning it on.
 - A standby still applies the whole changelog, so it saves memory and not CPU. That cost was not measured apart.
 - A standby is built only once the workers have stopped coming and going, so a second failure soon after the first finds none.
 - No run has had 70 minutes of state.

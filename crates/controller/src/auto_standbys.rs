@@ -1,4 +1,4 @@
-//! Which tasks get a standby although their job has none.
+//! Which tasks get a standby although their job has none, if the cluster's settings ask for that.
 //!
 //! A takeover loads an index of every key, which takes longer the more there are. So a task with many gets a standby
 //! that keeps those indexes and little else. State that is not fetched on demand would have to be kept whole, which
@@ -31,7 +31,7 @@ impl AutoStandbys {
         self.bytes.retain(|task, _| catalog.assignments.contains_key(task));
         let mut hosts = catalog.workers.values().map(|worker| &worker.host);
         let first_host = hosts.next();
-        let is_on = catalog.settings.has_auto_standbys() && hosts.any(|it| Some(it) != first_host);
+        let is_on = catalog.settings.auto_standbys && hosts.any(|it| Some(it) != first_host);
         // One that is built stays until the state has halved.
         let is_due = |(task, bytes): &(&TaskId, &u64)| {
             let has_one = !catalog.assignments[*task].standbys.is_empty();

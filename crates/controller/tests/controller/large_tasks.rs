@@ -50,13 +50,19 @@ fn count_standbys(world: &World) -> usize {
     world.catalog.assignments.values().map(|it| it.standbys.len()).sum()
 }
 
-/// Only task 0 is large. Its state halves after 30 s, and again after 60.
+/// Only task 0 is large. Its state halves after 40 s, and again after 70.
 fn with_one_large_task() -> World {
     let mut world = cells(|task, now| match (task, now.as_secs()) {
-        (0, ..30) => (50, 200 << 20),
-        (0, ..60) => (50, 100 << 20),
+        (0, ..40) => (50, 200 << 20),
+        (0, ..70) => (50, 100 << 20),
         _ => (50, 50 << 20),
     });
+    let mut upgraded = world.catalog.clone();
+    upgraded.apply(&Change::Format(22));
+    world.restore(&upgraded);
+    world.run(millis(2000));
+    world.edit(Edit::Configure(vec![Setting::AutoStandbys(true)])).unwrap();
+    world.run(millis(6000));
     assert_eq!(count_standbys(&world), 0, "state that must be kept whole gets none");
     world.is_on_demand = true;
     world.run(millis(10_000));
@@ -89,11 +95,6 @@ fn such_a_standby_stays_until_the_state_is_well_below_the_limit() {
 #[test]
 fn such_standbys_can_be_turned_off() {
     let mut world = with_one_large_task();
-    let mut upgraded = world.catalog.clone();
-    upgraded.apply(&Change::Format(22));
-    world.restore(&upgraded);
-    world.run(millis(10_000));
-    assert_eq!(count_standbys(&world), 1);
     world.edit(Edit::Configure(vec![Setting::AutoStandbys(false)])).unwrap();
     world.run(millis(6000));
     assert_eq!(count_standbys(&world), 0);

@@ -17,9 +17,11 @@ pub struct Settings {
     /// How many replicas each data shard should have, unless it is as many as they were created with.
     #[serde(with = "FieldSince::<19>")]
     pub replicas: Option<u8>,
-    /// Whether a task whose indexes are slow to load gets a standby, although its job has none. It does unless this is set.
+    /// Whether a task whose indexes are slow to load gets a standby, although its job has none.
+    /// That took a takeover of eight million keys from 1.2 s to 0.2 s. It is off because its cost in CPU has not been
+    /// measured. Turn it on if takeovers take seconds and workers have cores to spare: see journal/standbys-by-default.md.
     #[serde(with = "FieldSince::<22>")]
-    pub auto_standbys: Option<bool>,
+    pub auto_standbys: bool,
 }
 
 impl Default for Settings {
@@ -30,7 +32,7 @@ impl Default for Settings {
             heal_after_ms: 30_000,
             colocate: true,
             replicas: None,
-            auto_standbys: None,
+            auto_standbys: false,
         }
     }
 }
@@ -54,11 +56,6 @@ pub enum Setting {
 }
 
 impl Settings {
-    /// See [`Settings::auto_standbys`].
-    pub fn has_auto_standbys(&self) -> bool {
-        self.auto_standbys.unwrap_or(true)
-    }
-
     /// These settings with `changes`, and the others as they are.
     pub(crate) fn with(mut self, changes: &[Setting]) -> Self {
         for &change in changes {
@@ -68,7 +65,7 @@ impl Settings {
                 Setting::HealAfterMs(it) => self.heal_after_ms = it,
                 Setting::Colocate(it) => self.colocate = it,
                 Setting::Replicas(it) => self.replicas = Some(it),
-                Setting::AutoStandbys(it) => self.auto_standbys = Some(it),
+                Setting::AutoStandbys(it) => self.auto_standbys = it,
             }
         }
         self

@@ -34,7 +34,7 @@ pub struct Changes {
     /// Whether tasks are drawn to the machine that leads their home shard [at first: true]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     colocate: Option<bool>,
-    /// Whether a task with over 128 MiB of state gets a standby that keeps only its indexes, if its job has none [at first: true]
+    /// Whether a task with over 128 MiB of state gets a standby that keeps only its indexes, if its job has none [at first: false]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     auto_standbys: Option<bool>,
 }
@@ -85,6 +85,5 @@ async fn configure(
 }
 
 fn settings_of(catalog: &Catalog) -> Settings {
-    let auto_standbys = Some(catalog.settings.has_auto_standbys());
-    Settings { replicas: Some(catalog.data_replicas() as u8), auto_standbys, ..catalog.settings }
+    Settings { replicas: Some(catalog.data_replicas() as u8), ..catalog.settings }
 }
