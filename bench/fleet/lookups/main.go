@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -192,12 +193,22 @@ func run(connections []net.Conn, rate, seconds int) []answer {
 	return slices.Concat(answers...)
 }
 
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		log.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 func main() {
 	flag.Parse()
 	if *opens {
 		openAccounts(*idle)
 		return
 	}
+	// With a thread for every core, those that look for work would take the cores that are being timed.
+	runtime.GOMAXPROCS(4)
 	go readCharges()
 	for deadline := time.Now().Add(30 * time.Second); charged.Load() == 0; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -215,9 +226,9 @@ func main() {
 		}
 	}
 	run(connections, 1000, *warmup)
-	start := time.Now()
+	start, cpuBefore := time.Now(), cpuTime()
 	answers := run(connections, *rate, *seconds)
-	end := time.Now()
+	end, cpu := time.Now(), cpuTime()-cpuBefore
 	if len(answers) == 0 {
 		log.Fatal("no lookup was answered")
 	}
@@ -243,6 +254,6 @@ func main() {
 	json.NewEncoder(os.Stdout).Encode(map[string]any{
 		"start_ms": start.UnixMilli(), "end_ms": end.UnixMilli(), "per_second": int(float64(len(answers)) / end.Sub(start).Seconds()),
 		"p50_ms": ms(0.5), "p90_ms": ms(0.9), "p99_ms": ms(0.99), "longest_ms": ms(1), "longest_explanation_ms": longestExplanation.Seconds() * 1000,
-		"failed": failed.Load(), "stale": stale.Load(), "wrong": wrong,
+		"cores": cpu.Seconds() / end.Sub(start).Seconds(), "failed": failed.Load(), "stale": stale.Load(), "wrong": wrong,
 	})
 }

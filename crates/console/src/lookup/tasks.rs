@@ -142,6 +142,10 @@ impl Driver {
                 self.dispatcher.handle_summons(node, &tasks);
                 drop(reply.send(encode(&protocol::Reply::Noted)));
             }
+            LookupRequest::Get { .. } if body.len() > protocol::MAX_REQUEST_BYTES => {
+                let refusal = LookupReply::Result(Err("the key has over a mebibyte".into()));
+                drop(reply.send(encode(&protocol::Reply::Lookup(refusal))));
+            }
             LookupRequest::Get { job, subject, key } => {
                 let lookups = self.lookups.clone();
                 spawn_local(async move {

@@ -13,6 +13,8 @@ const PARKING: Duration = Duration::from_secs(4);
 const INTEREST: Duration = Duration::from_secs(60);
 /// The most questions in one reply, so that no thread's tasks wait long behind them.
 const MAX_BATCH: usize = 256;
+/// A reply takes no further questions once their keys have so many bytes.
+const BATCH_KEY_BYTES: usize = 256 << 10;
 
 /// Names a thread, by its connection.
 pub type ThreadKey = u64;
@@ -120,7 +122,13 @@ impl<P> Threads<P> {
             let has_news = !(thread.questions.is_empty() && thread.summoners.is_empty());
             let is_due = has_news || thread.has_old_poll(now);
             let poll = thread.poll.take_if(|_| is_due)?;
-            let count = thread.questions.len().min(MAX_BATCH);
+            let mut bytes = 0;
+            let fitting = thread.questions.iter().take(MAX_BATCH).take_while(|question| {
+                let has_room = bytes < BATCH_KEY_BYTES;
+                bytes += question.key.len();
+                has_room
+            });
+            let count = fitting.count();
             let batch = QuestionBatch {
                 questions: thread.questions.drain(..count).collect(),
                 summoners: std::mem::take(&mut thread.summoners),

@@ -25,6 +25,8 @@ use crate::graph::division::{Division, KeyHasher};
 
 /// A table that nobody has asked about for this long stops keeping its undo log.
 const IDLE_TIME: Duration = Duration::from_secs(60);
+/// An answer travels beside its worker's markers, and a node hangs up on a message that is much larger.
+const MAX_ANSWER_BYTES: usize = tagline_log::MAX_RECORD_BYTES;
 
 /// A table that is being asked about.
 struct AskedTable {
@@ -124,6 +126,12 @@ impl Task {
     }
 
     fn found(&self, json: Option<String>) -> TaskAnswer {
+        if let Some(bytes) = json.as_ref().map(String::len).filter(|&it| it > MAX_ANSWER_BYTES) {
+            let most = MAX_ANSWER_BYTES >> 20;
+            return TaskAnswer::Failed(format!(
+                "the value has {bytes} bytes as JSON, and a lookup gives at most {most} MiB"
+            ));
+        }
         let found = |json| LookupResult::Found { json, position: self.markers.last_saved() };
         TaskAnswer::Final(json.map_or(LookupResult::NoEntry, found))
     }

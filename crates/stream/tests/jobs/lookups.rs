@@ -221,3 +221,17 @@ fn a_process_whose_keys_could_be_in_any_task_does_not_guess() {
     send(&mut job, 0..4);
     assert!(matches!(job.ask::<String>("words", "1"), Err(InspectError::Unknown(_))));
 }
+
+#[test]
+fn a_value_that_is_too_large_to_send_is_refused() {
+    let define = |job: &mut Job| {
+        let _: Stream<()> = numbers(job).scan("texts", |text: &mut String, mib, _| {
+            *text = "\0".repeat((mib as usize) << 20);
+        });
+    };
+    let mut job = rehearse(define, 1, 1);
+    send(&mut job, 1..3);
+    assert_eq!(job.look_up_in_tasks::<String>("texts", "1").unwrap().unwrap().len(), 1 << 20);
+    let refusal = job.look_up_in_tasks::<String>("texts", "2").unwrap_err();
+    assert!(refusal.to_string().contains("at most 8 MiB"), "{refusal}");
+}
