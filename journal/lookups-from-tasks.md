@@ -61,7 +61,9 @@ Half of the lookups went evenly to the idle accounts, and half to those of the l
 | 3 | 30 s | 4.4 / 11.6 | 23, 25, 21 | 16 |
 
 The copy had reached a p99 of 10.1 ms at best, with 9,000 accounts. The two were not timed side by side.
-During the lookups the machine was 70 to 75% busy, and workers' threads over 80%. A lookup passes about a dozen threads, so it queues at each. In the second run the client fell behind its schedule, and that counts as waiting.
+During the lookups the machine was 70 to 75% busy. A lookup passes about a dozen threads, and probably queues at each, but there is no profile. In the second run the client fell behind its schedule, and that counts as waiting.
+
+Reading the code afterwards showed that an answer of over 16 MiB would have made the node hang up on the connection that also carries its worker's markers. So an answer may have 8 MiB.
 
 ## Whether the simulator would notice
 

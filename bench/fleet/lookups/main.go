@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -207,8 +206,6 @@ func main() {
 		openAccounts(*idle)
 		return
 	}
-	// With a thread for every core, those that look for work would take the cores that are being timed.
-	runtime.GOMAXPROCS(4)
 	go readCharges()
 	for deadline := time.Now().Add(30 * time.Second); charged.Load() == 0; time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
