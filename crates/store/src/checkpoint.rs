@@ -3,6 +3,9 @@
 //! A cut is announced, so that shards can offer checkpoints; begun at the next tick; filed in a
 //! table once the stream is synced up to it; and saved. Between cuts, the last one is saved again
 //! whenever the tables have changed.
+//!
+//! A busy store's cut has megabytes to file, and a shard's replicas all come to theirs at about the same time.
+//! Commits would wait behind those writes. So while nothing waits for such a cut, it writes a little at each tick.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -27,6 +30,11 @@ const SAVE_ROUNDS: u32 = 4;
 /// They wait longer if the manifest is large: a round for each this much of it.
 const SAVED_BYTES_PER_ROUND: u64 = 128 << 10;
 
+/// A cut that nothing waits for writes this part of a step at each tick,
+const PACED_STEP_DIVISOR: u64 = 8;
+/// for at most this part of the interval between cuts.
+const PACED_TIME_DIVISOR: u32 = 4;
+
 /// How much had been queued and indexed at some moment.
 #[derive(Clone, Copy, Default)]
 struct Progress {
@@ -43,6 +51,8 @@ struct PendingCheckpoint {
     /// segments and keeps no others.
     filings: Vec<TableCompaction>,
     tables: Vec<Arc<Table>>,
+    /// When its filing last wrote.
+    written_at: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,6 +81,8 @@ pub(super) struct Checkpointer {
     witness: SyncProof,
     cutting: Option<PendingCheckpoint>,
     cut_need: CheckpointNeed,
+    /// Whether the last cut that was announced was due only to the amount that had been written.
+    is_routine: bool,
     last_cut_at: Duration,
     last_cut_progress: Progress,
     /// Whether a manifest with the same cut would differ from the saved one in a way that matters.
@@ -92,6 +104,7 @@ impl Checkpointer {
             witness: manifest.witness.clone(),
             cutting: None,
             cut_need: CheckpointNeed::None,
+            is_routine: false,
             last_cut_at: Duration::ZERO,
             last_cut_progress: Progress::default(),
             has_unsaved_changes: false,
@@ -111,7 +124,7 @@ impl Checkpointer {
     }
 
     pub fn hasten_cut(&mut self) {
-        self.cut_need = self.cut_need.max(CheckpointNeed::Soon);
+        (self.cut_need, self.is_routine) = (self.cut_need.max(CheckpointNeed::Soon), false);
     }
 
     /// The number that the next cut to begin will have.
@@ -180,7 +193,7 @@ impl Store {
             CheckpointNeed::None => false,
         };
         if is_due || self.cuts_since(self.cuts.last_cut_progress) > 0 {
-            self.cuts.cut_need = CheckpointNeed::NextTick;
+            (self.cuts.cut_need, self.cuts.is_routine) = (CheckpointNeed::NextTick, !is_due);
             let behind = self.shards.present.iter().filter(|(_, it)| !it.log.entries.is_empty());
             self.events.extend(behind.map(|(&id, _)| Event::WantsCheckpoint(id)));
         }
@@ -240,7 +253,8 @@ impl Store {
         }
         let filings = runs.into_values().map(|runs| self.begin_table(Vec::new(), runs));
         let (filings, mark) = (filings.collect(), self.logs.wal.written);
-        self.cuts.cutting = Some(PendingCheckpoint { cut, mark, filings, tables: Vec::new() });
+        let (tables, written_at) = Default::default();
+        self.cuts.cutting = Some(PendingCheckpoint { cut, mark, filings, tables, written_at });
         let may_free_values = self.logs.has_open_values();
         self.cuts.cut_need =
             if may_free_values { CheckpointNeed::Eventually } else { CheckpointNeed::None };
@@ -255,19 +269,28 @@ impl Store {
         self.cuts.is_save_due = self.now >= due_at || self.is_nearly_full();
     }
 
+    /// Whether the cut that is being filed may take its time. It may not once the next one is due.
+    fn is_cut_paced(&self) -> bool {
+        self.cuts.is_routine
+            && self.now < self.cuts.last_cut_at + self.config.cut_interval / PACED_TIME_DIVISOR
+            && self.cuts_since(self.cuts.last_cut_progress) == 0
+            && !self.is_nearly_full()
+    }
+
     pub(super) fn next_cut_chore(&mut self) -> Option<MaintenanceJob> {
+        let is_paced = self.cuts.cutting.is_some() && self.is_cut_paced();
         if !self.maintenance.is_resting
             && let Some(cutting) = &mut self.cuts.cutting
             && cutting.mark <= self.logs.synced
+            && !(is_paced && cutting.written_at == Some(self.now))
         {
-            let (cut, tables) = (cutting.cut.clone(), cutting.tables.clone());
-            return Some(
-                cutting
-                    .filings
-                    .pop()
-                    .map(Box::new)
-                    .map_or_else(|| self.save(cut, tables), MaintenanceJob::File),
-            );
+            let Some(mut filing) = cutting.filings.pop() else {
+                let (cut, tables) = (cutting.cut.clone(), cutting.tables.clone());
+                return Some(self.save(cut, tables));
+            };
+            filing.short_step_bytes =
+                is_paced.then(|| self.config.step_bytes.div_ceil(PACED_STEP_DIVISOR));
+            return Some(MaintenanceJob::File(filing.into()));
         }
         // A full disk can hold up a cut, but not this, which is what makes room.
         if std::mem::take(&mut self.cuts.is_save_due) && self.cuts.has_unsaved_changes {
@@ -306,7 +329,9 @@ impl Store {
     }
 
     pub(super) fn handle_filing(&mut self, mut filing: Box<TableCompaction>) {
-        self.note_step(&mut filing);
+        if self.note_step(&mut filing) > 0 {
+            self.cuts.cutting.as_mut().expect("only a cut is filed").written_at = Some(self.now);
+        }
         if !filing.is_finished {
             return self.cuts.resume_filing(filing);
         }

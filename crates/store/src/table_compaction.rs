@@ -76,6 +76,8 @@ pub(super) struct TableCompaction {
     runs: Vec<(ShardGeneration, Tag, Run)>,
     trims: Trims,
     step_bytes: u64,
+    /// Set while its steps are to write no more than this.
+    pub short_step_bytes: Option<u64>,
     block_slices: usize,
     /// What is left to do, last first. Listed by the first step.
     pieces: Option<Vec<Piece>>,
@@ -113,6 +115,7 @@ impl TableCompaction {
             runs,
             trims,
             step_bytes: config.step_bytes.max(packed_bytes as u64 / MAX_FILING_STEPS),
+            short_step_bytes: None,
             block_slices: config.block_slices,
             pieces: None,
             builder: TableBuilder::new(number, config.page_bytes, config.block_slices),
@@ -153,7 +156,8 @@ impl TableCompaction {
     }
 
     fn advance(&mut self, pages: &Pages, pieces: &mut Vec<Piece>) -> Result<(), IoFailure> {
-        let step = (pages.count_for(self.step_bytes as usize) * pages.payload_bytes()) as usize;
+        let step_bytes = self.short_step_bytes.unwrap_or(self.step_bytes);
+        let step = (pages.count_for(step_bytes as usize) * pages.payload_bytes()) as usize;
         if self.builder.pending.len() - self.flushed < step && !pieces.is_empty() {
             self.builder.pending.drain(..self.flushed);
             self.builder.pending_offset += std::mem::take(&mut self.flushed);

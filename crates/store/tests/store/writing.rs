@@ -136,3 +136,35 @@ fn the_folder_of_another_node_or_cluster_is_refused() {
         assert!(matches!(error, Some(OpenError::Foreign { owner, .. }) if owner == identity()));
     }
 }
+
+/// What a cut's filing writes in each tick in which it writes anything.
+fn filed_by_tick(is_awaited: bool) -> Vec<u64> {
+    let config = StoreConfig {
+        cut_slices: 2000,
+        cut_bytes: 1 << 20,
+        cut_interval: std::time::Duration::from_secs(60),
+        ..StoreConfig::tiny()
+    };
+    let mut rig = Harness::with(Arc::new(MemoryDisk::new(1)), config);
+    let mut filed = vec![rig.store.usage().rewritten_bytes];
+    for _ in 0..2 {
+        rig.write(&Vec::from_iter((0..1000).map(|index| (tag(index), 1))));
+    }
+    let cut = is_awaited.then(|| rig.store.request_cut());
+    for _ in 0..1000 {
+        rig.wait(tagline_log::TICK);
+        filed.push(rig.store.usage().rewritten_bytes);
+        if cut.is_some_and(|it| rig.store.has_saved_cut(it)) {
+            break;
+        }
+    }
+    filed.windows(2).map(|it| it[1] - it[0]).filter(|&bytes| bytes > 0).collect()
+}
+
+#[test]
+fn a_cut_is_filed_a_little_at_each_tick_unless_somebody_waits_for_it() {
+    let (routine, awaited) = (filed_by_tick(false), filed_by_tick(true));
+    assert_eq!(awaited.len(), 1, "{awaited:?}");
+    let (routine, step_bytes) = (&routine[..20.min(routine.len())], StoreConfig::tiny().step_bytes);
+    assert!(routine.len() == 20 && routine.iter().all(|&it| it < step_bytes / 4), "{routine:?}");
+}
