@@ -99,7 +99,7 @@ A review names tests as they were then. Some have since been renamed or replaced
 | --- | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | Every process times each phase of a record's way. | The p50 is three commits and their beats. The p99 is the disk's slow spells, which a plain writer meets too. |
 | [commit-path](commit-path.md) | A node sends before it applies, and writes jobs' input with direct I/O. | The p50 fell from 36.9 to 19.3 ms, of which the cached write-ahead log gives back about 3. |
-| [direct-wal](direct-wal.md) | A direct write-ahead log and io_uring are still an option, and are meant to become the default. | They save a fifth of the CPU. Takeovers take twice as long, unless the log is read back into the page cache. |
+| [direct-wal](direct-wal.md) | The write-ahead log is written directly, through io_uring, and read back into the page cache. | It saves the nodes a fifth of their CPU. Without reading back, takeovers take twice as long. |
 | [log-threads](log-threads.md) | Leaders pace their rounds, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
 | [one-beat](one-beat.md) | Busy leaders propose together, every 2 ms, and share each node's sync. | 200,000 events/s took 2.6 cores instead of 3.9, and 0.9 ms longer. |
 | [broker-threads](broker-threads.md) | Urgent input is queued on the log's thread, and large requests go to a pool. | With 100 producers, the p99 fell from 179–627 ms to 146–160. |

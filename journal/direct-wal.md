@@ -1,6 +1,7 @@
 # A direct write-ahead log, tried again
 
-**Decision.** The direct write-ahead log and io_uring stay an option. With a copy of four times as much of the log in memory, a takeover at 2,000,000 events/s still took **778 ms, against 318** through the page cache.
+**Decision.** The direct write-ahead log and io_uring are [the default](#the-default), and a node reads the log back into the page cache. That saves three nodes 1.1 cores at 2,000,000 events/s.
+At first they stayed an option: with a copy of four times as much of the log in memory, a takeover still took **778 ms, against 318** through the page cache. The sections up to the last are from that time.
 
 ## The problem
 
@@ -53,3 +54,38 @@ At 200,000 events/s, io_uring took 1.68 + 0.71 cores at 10.4 / 15 ms, against 1.
 
 Reading back cures takeovers, and could replace the copy in memory. Its price is that the disk reads 160 MiB/s beside the 230 that it writes, which matters where both come from one allowance.
 It is not in the product yet, and the default is unchanged, because every test of a bad disk must first pass with the ring.
+
+## The default
+
+The ring and the read-back became the default, and the copy in memory was deleted. These are runs of `bench/billing --phases` at 2,000,000 events/s with 400 tasks, of 130 or 140 s. Every answer was right.
+The first two ran in turn on one machine, and the third on another, whose disk had longer [slow spells](where-the-time-goes.md#who-makes-the-slow-seconds).
+
+| write-ahead log | the median second's p50 / p99, ms | the run's | the nodes' cores | their memory, MB |
+| --- | --- | --- | --- | --- |
+| cached, on threads | 18.4 / 32 | 18.7 / 77 | 5.4 | 779 |
+| direct, through io_uring, with the copy in memory | 16.9 / 27 | 17.1 / 62 | 4.0 | 2,526 |
+| direct, through io_uring, read back without a limit | p99 34 | 20.7 / 139 | 4.3 | 816 |
+
+Half of the saving is the filling of the page cache for each new segment, which took 0.7 cores, and half is the threads that wrote. The kernel's own workers took about 0.2 cores beside the ring, which no figure here includes.
+
+One build then changed its setting with each second, in the job's own shape. Each figure is the median of four seconds.
+
+| | p50 / p99, ms | the nodes' cores |
+| --- | --- | --- |
+| through io_uring, read back | 14.3 / 23 | 2.56 |
+| the same, not read back | 14.4 / 23 | 2.63 |
+| direct on threads and read back, as where io_uring is refused | 14.6 / 23 | 3.10 |
+
+With 400 tasks that race was spoilt by slow spells. It suggested that reading back costs up to 2 ms there. In one pair of runs, `tagline bench recovery --after 12s --attribution 10s` took **398 ms, against 326** with a cached log.
+
+The third row of the first table read 160 to 190 MB/s throughout a spell in which the disk could hardly keep up with the writes. So the thread now waits for each piece of 256 KiB, and leaves pieces out when it is 8 MiB behind.
+What it leaves out is fetched a megabyte at a time if a takeover needs it. That limit was not timed by itself, nor was a takeover after a spell.
+
+| considered | why not |
+| --- | --- |
+| Reading back at the idle priority of the disk's scheduler | A takeover that needs a page would wait behind such a read, for up to ten seconds on a busy disk. |
+| Dropping old segments from the cache | The log is regrouped into tables after two minutes, which would then read it from the disk a second time. |
+| A larger copy in memory | It would take gigabytes of each node's own memory, and the kernel could not reclaim them. |
+
+With the ring as the default, 23 cases of hung, unreadable and full disks passed, as did the power cuts, `tagline chaos --sick`, and seven runs of the audit with faults of the disk. One case had to be given the preloaded library.
+Cases that slow syncs with `strace` alone set `TAGLINE_IO_URING=0`, and so still test the cached log.

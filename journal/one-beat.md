@@ -43,6 +43,23 @@ A strict leader that had nothing to propose at a beat makes what comes later wai
 - **The wait before a sync by itself** gives back 0.6 to 1.3 ms, because peers' entries no longer queue behind a sync of the node's own. It saves about 0.2 cores in the job's own shape, and none in the wide one.
 - Beyond 2 ms, each further millisecond costs 2.5 to 3.5 ms, since a click is committed three times. With 400 tasks it would break the limit of 20 ms.
 
+## A second race, with io_uring
+
+Quicker syncs might have moved the best beat, so it was raced again in the same way at 2,000,000 events/s, with four seconds for each cell. The wide shape met slow spells of the disk, so its figures are uncertain by about 1 ms and 0.4 cores.
+
+| beat, ms | the job's own shape | its two stages' means, ms | 400 tasks on 200 partitions | its two stages' means, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 12.6 / 23, 3.31 + 2.50 | 3.1, 2.4 | 16.6 / 36, 5.14 + 5.28 | 4.4, 4.2 |
+| 1.5 | 13.8 / 26, 2.87 + 2.30 | 3.6, 2.8 | 16.2 / 27, 4.49 + 4.94 | 4.2, 4.0 |
+| **2** | **14.3 / 23, 2.56 + 2.27** | 3.9, 2.7 | **19.3 / 40, 4.78 + 5.02** | 5.2, 5.0 |
+| 2.5 | 15.7 / 25, 2.46 + 2.20 | 4.5, 3.1 | 19.1 / 30, 3.98 + 4.78 | 5.0, 4.9 |
+| 3 | 16.6 / 25, 2.45 + 2.12 | 4.7, 3.3 | 21.9 / 34, 4.63 + 4.84 | 5.9, 5.8 |
+
+A stage usually just misses the next beat, and so takes two. We guessed that a beat of 3 ms would fit it into one. It does not, because a longer round has a longer sync and more turns. The beat stays at 2 ms.
+
+These gained nothing beyond that noise in the wide shape, where each gave a p50 of 17.5 to 19.1 ms: waiting 0.3 ms before a sync; rounds of 0.2 or 1 ms in a worker; letting tasks with short turns go first;
+taking bids after 24 records instead of 256; and writing everything to the write-ahead log, with no value logs. [The patch](beats-and-rounds.patch) has the switches.
+
 ## What failed, and wrong guesses
 
 - Strictness gained nothing, and a fixed wait was no better than one that ends early.
