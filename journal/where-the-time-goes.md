@@ -85,3 +85,37 @@ So the host makes them. We cannot see it, but a period of 34 s fits a Linux host
 In a spell the disk takes about 430 MB/s, so three replicas that share it keep it nearly full, and a charge meets it three times. Replicas on separate disks would seldom be slow together.
 
 One burst is ours. Every three seconds, each node files about 13 MB of index, and all three do so in the same second. Five of that run's eight worst seconds had such a filing in a spell.
+
+## The table again
+
+Two changes followed: [io_uring became the default](direct-wal.md#the-default), and a cut that nothing waits for is filed 128 KiB at each tick. This is the same command, on another machine whose host kept the cores waiting for 12 s.
+Every answer was right. Charges took **17.8 / 96 ms** on 9.0 cores, and the median second had 17.1 / 28. [The benchmarks](../docs/benchmarks.md#the-main-job) have three runs in turn with 0.5.0.
+
+| ms | p50 before | p50 | p90 | p99 | mean of the median process | of the last |
+| --- | --- | --- | --- | --- | --- | --- |
+| The producer, and the broker's checks | 4.4 | 4.5 | 7.5 | 15.3 | 4.9 | 4.9 |
+| The broker's queue | 0.08 | 0.09 | 0.51 | 3.9 | 0.29 | 0.29 |
+| Waiting for the beat | 1.1 | 1.1 | 1.8 | 4.9 | 1.2 | 1.2 |
+| A replica's sync | 1.5 | 1.2 | 3.0 | 11.1 | 1.7 | 1.7 |
+| A commit | 1.9 | 1.5 | 3.6 | 12.6 | 2.2 | 2.2 |
+| A task's wait for its turn | 0.29 | 0.32 | 1.4 | 3.7 | 0.60 | 0.63 |
+| From the click's stamp to the join's | 4.2 | 4.1 | 7.8 | 20.9 | 5.3 | 5.3 |
+| From the join's stamp to the ledger's | 4.1 | 4.0 | 7.6 | 22.5 | 5.1 | 5.2 |
+| From the ledger's stamp to a fetch | 2.6 | 2.2 | 4.8 | 15.2 | 2.9 | 3.0 |
+
+Half of the joins had a mean within 5.2 ms, 90% within 5.4 and the last 5.5. For ledgers it was 5.3, 5.5 and 6.5. Threads computed for 7.3 cores, spent 1.7 in the kernel, and waited 1.6 for a core.
+The eight worst seconds were again in three spells, at 43 to 45, 78 to 84 and 117 to 118, in which the outsider's sync took 10 to 41 ms.
+
+**The gain of pacing the cut is not shown by itself.** In the worst seconds, the longest step of upkeep fell from 117 ms to 42, between two machines. The spells' p99 stayed at 80 to 200.
+Nor did the limit on reading back do what we meant: the cluster still read about 220 MB in each second of a spell, so reads there are quick enough not to be left out.
+
+## What stands in the way
+
+| goal | measured | what stands in the way |
+| --- | --- | --- |
+| A p99 of 30, and no second over 100 | 55 to 96, and 119 to 197 | The disk's spells, which take a tenth or more of the seconds. The median second has 28. Only separate disks or far fewer bytes would help, and a replica writes 49 bytes for an event that was sent as 58. |
+| A p50 of 12 | 18 | The producer takes 4.5 before the cluster has the click, and the consumer about 1. A stage takes two beats, since its commit, push and turn take about 3 ms. [A beat of 1 ms](one-beat.md#a-second-race-with-io_uring) saves 2 ms for a core. The rest needs fewer commits in a row, as if the join worked on input while that commits, which is not built. |
+| 7 cores | 8.3 to 9.0 | Tasks take 4.7 cores with 400 tasks and 2.1 with seven, because there are 53,000 markers with output a second against 4,700. The profile is flat: the busiest function has 4% of the tasks' samples. |
+| 10,000,000 events/s | 6,650,000 | The disk. In the median second it took 472 MB, and a write of the log took 11 ms on average, while the cluster used 8.8 cores. The rate needs about 1 GB/s. It was one run, with 173 MB/s read as well, and we did not try it without reading back. An earlier build held 8,000,000 on another machine, so a loss is not ruled out. |
+
+Retention's searches begin after about a minute, and we think that is when an input reaches its size limit. They come to 800 reads of the store a second, and took 0.13 cores over a run. They were left alone.
