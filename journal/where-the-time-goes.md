@@ -113,7 +113,7 @@ Nor did the limit on reading back do what we meant: the cluster still read about
 
 | goal | measured | what stands in the way |
 | --- | --- | --- |
-| A p99 of 30, and no second over 100 | 55 to 96, and 119 to 197 | The disk's spells, which take a tenth or more of the seconds. The median second has 28. Only separate disks or far fewer bytes would help, and a replica writes 49 bytes for an event that was sent as 58. |
+| A p99 of 30, and no second over 100 | 55 to 96, and 119 to 197 | The disk's spells, which took a quarter of the seconds in the one run where we counted. The median second has 28. We expect separate disks or far fewer bytes to help, and timed neither. A replica writes 49 bytes for an event that was sent as 58. |
 | A p50 of 12 | 18 | The producer takes 4.5 before the cluster has the click, and the consumer about 1. A stage takes two beats, since its commit, push and turn take about 3 ms. [A beat of 1 ms](one-beat.md#a-second-race-with-io_uring) saves 2 ms for a core. The rest needs fewer commits in a row, as if the join worked on input while that commits, which is not built. |
 | 7 cores | 8.3 to 9.0 | Tasks take 4.7 cores with 400 tasks and 2.1 with seven, because there are 53,000 markers with output a second against 4,700. The profile is flat: the busiest function has 4% of the tasks' samples. |
 | 10,000,000 events/s | 6,650,000 | The disk. In the median second it took 472 MB, and a write of the log took 11 ms on average, while the cluster used 8.8 cores. The rate needs about 1 GB/s. It was one run, with 173 MB/s read as well, and we did not try it without reading back. An earlier build held 8,000,000 on another machine, so a loss is not ruled out. |

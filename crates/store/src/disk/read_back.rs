@@ -3,7 +3,7 @@
 //! A takeover reads a page for each of a task's recent markers. From the disk, each of those would be a
 //! request of its own, in front of the commits, just when a machine has died. Nothing waits for the
 //! thread that does this. It reads one piece at a time, and pieces are left out once it is a few megabytes behind,
-//! so a disk that is slow or busy is spared most of them.
+//! so it never has a queue of reads in front of the writes.
 
 use std::fs::File;
 use std::num::NonZero;
