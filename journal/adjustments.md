@@ -44,4 +44,4 @@ It now takes only the variants, options and lists that have that byte.
 - An adjustment's id is remembered for good, in memory. That suits thousands a day, and not a stream of millions.
 - Whether a refund is too large depends on timing. A check from outside sent 200 clicks and, 5 s later, a refund of each, while the only worker was down. Between 67 and 76 refunds overtook their clicks and were
   rejected, and none was while the worker ran. A replay rejected 80 that the live job had applied. The cure is to hold a refund that is too large until every join task has passed its position in the log,
-  with the advertiser's later adjustments behind it. That is not built.
+  with the advertiser's later adjustments behind it. That is not built. `bugs/scripts/adjustments` has the scripts of that check.
