@@ -222,6 +222,7 @@ impl Store {
             is_last_chance: self.space() <= DiskSpace::Low
                 && self.folder.is_within_half_the_margin(&self.config),
             is_short_of_space,
+            free_bytes: self.folder.free_bytes(&self.config),
             suspects: &self.maintenance.suspects,
             waiting: &self.waiting_tables(),
             segment_bytes: &segment_bytes,

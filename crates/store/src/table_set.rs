@@ -58,6 +58,7 @@ pub(super) struct CompactionInputs<'a> {
     /// Even a little is worth freeing, and there is still room to rewrite in.
     pub is_last_chance: bool,
     pub is_short_of_space: bool,
+    pub free_bytes: u64,
     pub suspects: &'a BTreeMap<FileName, Duration>,
     /// Tables that are to be left alone, since they could not be read a moment ago.
     pub waiting: &'a [u32],
@@ -256,6 +257,9 @@ fn group<'a>(
         weight += it.live.total();
         weight >= situation.config.table_bytes
     };
+    if situation.is_short_of_space {
+        keep_those_that_fit(&mut tables, situation.free_bytes);
+    }
     tables.truncate(MAX_INPUTS);
     if let Some(last) = tables.iter().position(fills) {
         tables.truncate(last + 1);
@@ -264,6 +268,18 @@ fn group<'a>(
     let has_waited = tables.first()?.age(situation.now)
         >= situation.settle_time() + situation.config.settle_time / 3;
     (has_waited || situation.is_short_of_space).then_some(tables)
+}
+
+/// A rewrite that outgrows the disk is abandoned, and would be chosen again for ever. A smaller one makes room
+/// for the next. If none is sure to fit, the smallest has the best chance.
+fn keep_those_that_fit(tables: &mut Vec<&LiveTable>, free_bytes: u64) {
+    let smallest = tables.iter().copied().min_by_key(|it| it.live.total());
+    // The rest is for the index, and the pages' overhead.
+    let mut left = free_bytes / 4 * 3;
+    tables.retain(|it| left.checked_sub(it.live.total()).map(|rest| left = rest).is_some());
+    if tables.is_empty() {
+        tables.extend(smallest);
+    }
 }
 
 /// What is live in a table, or `None` if that cannot be read.
