@@ -53,8 +53,8 @@ pub(crate) struct Context {
     /// What may still be served of history in this tick. Reads are charged when they end.
     pub replay_allowance_bytes: i64,
     pub paused_ages: PausedAges,
-    pub copy_pacer: CatchUpThrottle,
-    pub gathering: SyncGathering,
+    pub catch_up_throttle: CatchUpThrottle,
+    pub sync_gathering: SyncGathering,
     /// The entries that followers have taken since the last flush, of which the store knows nothing.
     pub unflushed_entry_bytes: u64,
     pub(super) now: Now,

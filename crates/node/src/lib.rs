@@ -145,8 +145,8 @@ impl Node {
             ticks: 0,
             shuns_lead_until: 0,
             replay_allowance_bytes: 0,
-            copy_pacer: Default::default(),
-            gathering: Default::default(),
+            catch_up_throttle: Default::default(),
+            sync_gathering: Default::default(),
             unflushed_entry_bytes: 0,
             now,
             running_time: Duration::ZERO,
@@ -213,7 +213,7 @@ impl Node {
                 topology.shards.get(shard).is_some_and(|it| it.holders().any(|it| it == cx.me))
             };
             if let Some((shard, _)) =
-                self.replicas.iter().find(|it| !is_kept(it.0) && !it.1.is_empty())
+                self.replicas.iter().find(|it| !is_kept(it.0) && !it.1.log().is_empty())
             {
                 return cx.outputs.push_back(Output::Failed(format!(
                     "this node's folder is of another history than the cluster's catalog, which gives \
@@ -285,7 +285,7 @@ impl Node {
     pub fn next_flush_at(&self) -> Option<Duration> {
         let cx = &self.context;
         let rounds = self.replicas.values().filter_map(|it| it.leadership()?.next_round_at(cx));
-        rounds.chain(cx.gathering.held_until(cx.time())).min()
+        rounds.chain(cx.sync_gathering.held_until(cx.time())).min()
     }
 
     /// Changes [`Tuning::replay_bytes_per_second`].
@@ -301,7 +301,7 @@ impl Node {
         cx.deferred_answers.release(|to, it| cx.push_limiter.send(to, it, &mut cx.outputs));
         let share = (cx.tuning.replay_bytes_per_second as f64 * TICK.as_secs_f64()) as i64;
         cx.replay_allowance_bytes = (cx.replay_allowance_bytes + share).min(2 * share);
-        cx.copy_pacer.handle_tick(cx.ticks, cx.tuning.replay_bytes_per_second);
+        cx.catch_up_throttle.handle_tick(cx.ticks, cx.tuning.replay_bytes_per_second);
         if cx.store.is_about_to_cut() {
             self.replicas.values_mut().for_each(|replica| replica.remember_applied(cx));
         }
@@ -313,10 +313,11 @@ impl Node {
             cx.redirect_hung_queries(|shard| self.replicas[&shard].leading_term().is_some());
         }
         cx.send_probes();
-        cx.latest_logged_ms = self.replicas.values().map(Replica::logged_ms).max().unwrap_or(0);
+        cx.latest_logged_ms =
+            self.replicas.values().map(|it| it.log().logged_ms()).max().unwrap_or(0);
         cx.ask_for_clocks(!self.replicas.is_empty());
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
-        let diverged = self.replicas.extract_if(.., |_, replica| replica.wants_rebuild(cx));
+        let diverged = self.replicas.extract_if(.., |_, replica| replica.log().wants_rebuild(cx));
         for (shard, mut replica) in Vec::from_iter(diverged) {
             delete(shard, &mut replica, cx);
             self.replicas.insert(shard, replica.rebuild(cx));
@@ -391,7 +392,7 @@ impl Node {
     /// The disk is the slowest, so its work starts first.
     fn start_jobs(&mut self) {
         let cx = &mut self.context;
-        let poll = match cx.gathering.held_until(cx.time()) {
+        let poll = match cx.sync_gathering.held_until(cx.time()) {
             Some(_) => Store::poll_read_job,
             None => Store::poll_job,
         };
@@ -423,7 +424,7 @@ impl Node {
                 }
                 Event::WantsCheckpoint(shard) => {
                     if let Some(replica) = self.replicas.get(&shard) {
-                        replica.save_checkpoint(cx);
+                        replica.log().save_checkpoint(cx);
                     }
                 }
                 Event::Damaged { shard, tag, after, through } => {
@@ -459,7 +460,7 @@ impl Node {
 
     /// Each shard's logged time, as of the last entry that this node has applied.
     pub fn logged_times_ms(&self) -> impl Iterator<Item = (ShardId, u64)> {
-        self.replicas.iter().map(|(&shard, replica)| (shard, replica.logged_ms()))
+        self.replicas.iter().map(|(&shard, replica)| (shard, replica.log().logged_ms()))
     }
 
     /// The node's state.

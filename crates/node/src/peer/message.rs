@@ -24,7 +24,7 @@ pub(crate) struct Incarnation(pub u64);
 pub(crate) struct PeerMessage {
     pub from: Incarnation,
     pub to: Option<Incarnation>,
-    /// These two show a process that has [gone back in time](crate::replica::rejoin::vm_rollback).
+    /// These two show a process that has [gone back in time](crate::replica::links::vm_rollback).
     pub count: u64,
     pub echo: u64,
     pub message: Message,

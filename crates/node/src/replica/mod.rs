@@ -9,6 +9,8 @@
 mod clock;
 mod disk_full;
 mod leadership;
+pub(crate) mod links;
+mod log;
 mod messaging;
 pub(crate) mod offline_apply;
 pub(crate) mod read;
@@ -16,51 +18,58 @@ pub(crate) mod rejoin;
 mod repair;
 mod write;
 
-use raft::{RawNode, StateRole};
+use raft::StateRole;
 use rand::RngExt;
 use tagline_log::read_index::{ClaimedEnds, TermReport};
 use tagline_log::shard::ShardState;
-use tagline_log::{DiskId, Halt, LogEnd, NodeId, ReplicaStatus, Role, ShardId, StoredSnapshot};
-use tagline_store::{DurableRaftState, RecoveredShard, WriteSeq};
+use tagline_log::{
+    CommitPoint, Halt, LogEnd, NodeId, ReplicaStatus, Role, ShardId, Stamp, StoredSnapshot, Tag,
+};
+use tagline_store::{RecoveredShard, WriteSeq};
 
 use crate::context::Context;
 use crate::deferred_apply::ReplicaState;
-use crate::peer::message::Incarnation;
+use crate::peer::message::{Incarnation, PeerMessage};
 use disk_full::admission::DiskAdmission;
+use disk_full::follower_watch::FollowerWatch;
 use disk_full::incomplete_replicas::IncompleteReplicas;
 use leadership::Elections;
+use links::PeerLinks;
+use log::{ReplicatedLog, start_raft};
 use read::subscriptions::Subscriptions;
-use rejoin::Rejoin;
+use rejoin::clean_stop::{CleanStop, Witness};
+use rejoin::cold_start::ColdStart;
+use rejoin::forced_recovery::RecoveryState;
+use rejoin::history_check::HistoryCheck;
+use rejoin::poll::RejoinState;
 use repair::backfill::Backfill;
 use repair::catch_up::ReplicaFetcher;
 use repair::consistency_check::ConsistencyCheck;
-use repair::halt::Halted;
 use write::Writes;
 use write::leader::Leadership;
-use write::raft_log::RaftStorage;
 
+/// Each part owns its state, and takes what it needs of the others as arguments. A method is `Replica`'s own only if
+/// it joins several parts.
 pub(crate) struct Replica {
-    shard: ShardId,
-    disk: DiskId,
-    rejoin: Rejoin,
-    raft: RawNode<RaftStorage>,
+    log: ReplicatedLog,
+    links: PeerLinks,
+    rejoin: RejoinState,
+    clean_stop: CleanStop,
+    witness: Witness,
+    recovery: RecoveryState,
+    history: HistoryCheck,
+    cold_start: ColdStart,
     elections: Elections,
     writes: Writes,
-    /// The last ballot written, and the mark that makes it durable.
-    ballot: (DurableRaftState, WriteSeq),
-    state: ReplicaState,
-    applied: LogEnd,
     leadership: Option<Leadership>,
+    follower_watch: FollowerWatch,
     proposal_age: clock::reader::ProposalAge,
     subscriptions: Subscriptions,
-    copier: ReplicaFetcher,
+    fetcher: ReplicaFetcher,
     backfill: Backfill,
-    room: DiskAdmission,
-    wholeness: IncompleteReplicas,
-    comparison: ConsistencyCheck,
-    halted: Option<Halted>,
-    /// How often it has halted and been mended since the node started.
-    mends: u64,
+    disk_admission: DiskAdmission,
+    incomplete_replicas: IncompleteReplicas,
+    consistency_check: ConsistencyCheck,
 }
 
 impl Replica {
@@ -105,53 +114,100 @@ impl Replica {
 
         let incarnation = Incarnation(cx.rng.random());
         let mut replica = Self {
-            shard,
-            disk: cx.store.disk_id(),
-            rejoin: Rejoin::new(incarnation, ballot.committed, disk.lost_through, is_original, cx),
-            raft,
+            log: ReplicatedLog {
+                shard,
+                disk: cx.store.disk_id(),
+                raft,
+                ballot: (ballot, WriteSeq::default()),
+                state: ReplicaState::new(state),
+                applied,
+                halted: None,
+                mends: 0,
+            },
+            links: PeerLinks::new(shard, incarnation),
+            rejoin: RejoinState::new(cx.me, disk.lost_through),
+            clean_stop: CleanStop::default(),
+            witness: Witness::default(),
+            recovery: RecoveryState::new(cx.ticks),
+            history: HistoryCheck::new(ballot.committed),
+            cold_start: ColdStart::new(is_original),
             elections: Elections::new(cx),
             writes: Writes::default(),
-            ballot: (ballot, WriteSeq::default()),
-            state: ReplicaState::new(state),
-            applied,
             leadership: None,
+            follower_watch: FollowerWatch::default(),
             proposal_age: Default::default(),
             subscriptions: Subscriptions::new(shard),
-            copier: ReplicaFetcher::new(incarnation),
+            fetcher: ReplicaFetcher::new(incarnation),
             backfill: Backfill::new(incarnation),
-            room: DiskAdmission::default(),
-            wholeness: IncompleteReplicas::default(),
-            comparison: ConsistencyCheck::new(cx),
-            halted: None,
-            mends: 0,
+            disk_admission: DiskAdmission::default(),
+            incomplete_replicas: IncompleteReplicas::default(),
+            consistency_check: ConsistencyCheck::new(cx),
         };
         if is_unreadable {
             replica.halt(Halt::Diverged { index: applied.index }, cx);
         }
-        replica.resume_backfill(cx);
+        replica.backfill.resume(&replica.log, &mut replica.fetcher, cx);
         replica.trim_store(cx);
         // The store may have acted on trims that are still to be applied again.
         let committed = ballot.committed.map_or(LogEnd::default(), |it| it.end);
-        replica.copier.distrust_until(replica.log_end().max(committed));
+        replica.fetcher.distrust_until(replica.log.end().max(committed));
         replica.flush(cx);
-        replica.send_polls(cx);
+        replica.rejoin.send_polls(&replica.log, &replica.links, cx);
         replica.conclude_poll(cx);
         replica
     }
 
+    pub fn log(&self) -> &ReplicatedLog {
+        &self.log
+    }
+
+    /// Says that the shard is younger than this process, which has had no replica of it before.
+    pub fn note_first_incarnation(&mut self) {
+        self.rejoin.is_first_incarnation = true;
+    }
+
+    /// Names an entry that the node's owner knows the shard to have committed.
+    pub fn set_commit_point(&mut self, entry: CommitPoint) {
+        self.history.set_commit_point(entry);
+    }
+
+    pub fn is_enrolled(&self) -> bool {
+        self.rejoin.is_enrolled()
+    }
+
+    pub fn remember_applied(&mut self, cx: &mut Context) {
+        self.history.remember_applied(&mut self.log, cx);
+    }
+
+    pub fn patience_ticks(&self) -> u64 {
+        self.elections.patience_ticks()
+    }
+
+    pub fn handle_damage(&mut self, tag: Tag, after: Stamp, through: Stamp) {
+        self.fetcher.handle_damage(tag, after, through, &self.log);
+    }
+
+    pub fn handle_readable(&mut self, tag: Tag, after: Stamp, through: Stamp) {
+        self.fetcher.handle_readable(tag, after, through);
+    }
+
+    pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage) -> bool {
+        self.links.is_shown_rewound(from, letter)
+    }
+
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        self.release_held(None, cx);
-        let committed = self.raft.raft.raft_log.committed;
-        write::deferred_sends::fit_windows(self.raft.raft.mut_prs(), committed);
-        self.proposal_age.measure(self.logged_ms(), cx);
+        self.writes.release_held(None, &self.links, cx);
+        let committed = self.log.committed();
+        write::deferred_sends::fit_windows(self.log.raft.raft.mut_prs(), committed);
+        self.proposal_age.measure(self.log.logged_ms(), cx);
         self.tick_stopping(cx);
-        self.tick_witness(cx);
+        self.witness.handle_tick(&self.log, &self.links, cx);
         self.tick_hold(cx);
         self.tick_standing(cx);
         if self.rejoin.is_cleared() {
             self.tick_quiescence(cx);
-            if self.is_quiescent() {
-                self.elections.handle_quiescent_tick(self.raft.raft.term);
+            if self.elections.is_quiescent() {
+                self.elections.handle_quiescent_tick(self.log.term());
             } else {
                 self.tick_raft(cx);
                 self.steer(cx);
@@ -160,18 +216,24 @@ impl Replica {
             self.tick_halt(cx);
             self.tick_comparison(cx);
         }
-        self.tick_leadership(cx);
-        self.copier.handle_tick();
-        self.tick_backfill(cx);
-        self.confirm_snapshot(cx);
-        self.skip_needless_repairs(cx);
-        self.search_damage(cx);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.handle_tick(&self.log, &self.links, cx);
+        }
+        self.fetcher.handle_tick();
+        self.backfill.handle_tick(&self.log, &self.fetcher, cx);
+        self.fetcher.confirm_snapshot(&self.links, &self.rejoin, cx);
+        self.fetcher.skip_needless_repairs(&self.log, cx);
+        self.fetcher.search_damage(&self.log, cx);
         self.shrink_tail(cx);
-        self.count_unanswered_tick(cx);
-        self.count_stalled_tick(cx);
-        self.remind_needed(cx);
+        if self.leadership.is_some() {
+            if !self.elections.is_quiescent() {
+                self.follower_watch.count_unanswered_tick(&self.log, cx);
+            }
+            self.follower_watch.count_stalled_tick(&self.log, cx);
+            self.follower_watch.remind_needed(&mut self.log, &self.links, cx);
+        }
         self.tick_relief(cx);
-        self.tick_wholeness(cx);
+        self.tick_incomplete_replicas(cx);
     }
 
     /// Does all that the input so far has made possible.
@@ -182,11 +244,13 @@ impl Replica {
         while self.apply_waiting(cx) {
             self.replicate(cx);
         }
-        self.note_warmth();
+        self.cold_start.note_warmth(&self.log);
         self.check_past(cx);
         self.copy(cx);
         self.ask_for_backfill_page(cx);
-        self.announce_leadership(cx);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.announce(&self.log, cx);
+        }
         self.serve_readers(cx);
     }
 
@@ -196,32 +260,21 @@ impl Replica {
         self.subscriptions.end_all(None, |_| true, cx);
     }
 
-    /// Gives the store a checkpoint, unless the state is not worth keeping.
-    pub fn save_checkpoint(&self, cx: &mut Context) {
-        if !self.has_diverged() {
-            cx.store.checkpoint(self.shard, self.checkpoint());
-        }
-    }
-
     /// Tells the store of every trim in a state that it has not seen come about.
     fn trim_store(&mut self, cx: &mut Context) {
         self.check_past(cx);
-        self.remember_applied(cx);
-        self.state.tags.extents().for_each(|(tag, at, _)| cx.store.trim(self.shard, tag, at));
-        cx.store.retire(self.shard, self.state.tags.retired());
-    }
-
-    fn checkpoint(&self) -> StoredSnapshot {
-        let state = tagline_log::format::encode(&*self.state);
-        StoredSnapshot { end: self.applied, state: state.into() }
+        self.history.remember_applied(&mut self.log, cx);
+        let (shard, tags) = (self.log.shard, &self.log.state.tags);
+        tags.extents().for_each(|(tag, at, _)| cx.store.trim(shard, tag, at));
+        cx.store.retire(shard, tags.retired());
     }
 
     /// Its part in a [read index](tagline_log::read_index). A replica that has just restarted may have forgotten a term.
-    pub fn report_ends(&self, tags: &[tagline_log::Tag]) -> Option<TermReport> {
-        let (raft, state) = (&self.raft.raft, &self.state);
+    pub fn report_ends(&self, tags: &[Tag]) -> Option<TermReport> {
+        let (raft, state) = (&self.log.raft.raft, &self.log.state);
         let is_current = self.leading_term() == Some(raft.term)
-            && self.applied.index >= raft.raft_log.committed
-            && !self.lacks_commit_point()
+            && self.log.applied.index >= raft.raft_log.committed
+            && !self.history.lacks_commit_point(&self.log)
             && tags
                 .iter()
                 .all(|&tag| state.tags.moved(tag).is_none() && !state.tags.retired().has(tag));
@@ -229,117 +282,75 @@ impl Replica {
             stamps: tags.iter().map(|&tag| state.tags.last_stamp(tag)).collect(),
             voter_groups: state.members.groups().to_vec(),
         });
-        self.is_caught_up().then_some(TermReport { shard: self.shard, term: raft.term, ends })
+        self.is_caught_up().then_some(TermReport { shard: self.log.shard, term: raft.term, ends })
     }
 
     /// The term in which this replica leads, once an entry of that term has committed.
     pub fn leading_term(&self) -> Option<u64> {
-        self.leadership.as_ref().map(|it| it.term).filter(|&term| term == self.applied.term)
-    }
-
-    pub fn logged_ms(&self) -> u64 {
-        self.state.logged_ms()
-    }
-
-    /// Whether it has never had an entry.
-    pub fn is_empty(&self) -> bool {
-        self.log_end().index == 0
+        self.leadership.as_ref().map(|it| it.term).filter(|&term| term == self.log.applied.term)
     }
 
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
-        let members = &self.state.members;
-        let role = match self.raft.raft.state {
-            _ if self.rejoin.is_stranded() => Role::Stranded,
-            _ if self.awaits_recovery(cx) || self.awaits_leader_in_vain(cx) => Role::Stranded,
-            _ if !self.rejoin.is_cleared() => Role::Returning,
-            _ if self.halted.is_some() => Role::Halted,
+        let Self { log, links, rejoin, recovery, .. } = self;
+        let members = &log.state.members;
+        let role = match log.raft.raft.state {
+            _ if rejoin.needs_enrolment_by_operator() => Role::Stranded,
+            _ if recovery.awaits_recovery(log, rejoin, cx) => Role::Stranded,
+            _ if rejoin.awaits_leader_in_vain(log, links, recovery, cx) => Role::Stranded,
+            _ if !rejoin.is_cleared() => Role::Returning,
+            _ if log.halted.is_some() => Role::Halted,
             StateRole::Leader => Role::Leader,
-            _ if self.is_stranded() => Role::Stranded,
-            _ if self.is_behind() && !self.is_disk_hung(cx) => Role::CatchingUp,
-            _ if self.is_backfilling() => Role::CatchingUp,
-            _ if self.is_caught_up() && !self.copier.is_catching_up() => Role::Follower,
+            _ if rejoin.is_stranded(log) => Role::Stranded,
+            _ if self.writes.is_behind(log) && !self.writes.is_disk_hung(cx) => Role::CatchingUp,
+            _ if log.is_backfilling() => Role::CatchingUp,
+            _ if self.is_caught_up() && !self.fetcher.is_catching_up() => Role::Follower,
             _ => Role::CatchingUp,
         };
         ReplicaStatus {
-            shard: self.shard,
+            shard: log.shard,
             role,
-            format: self.state.format,
-            term: self.raft.raft.term,
-            leader: self.leader(),
+            format: log.state.format,
+            term: log.term(),
+            leader: log.leader(),
             voters: members.voters.clone(),
             voter_groups: members.groups().to_vec(),
             learners: members.learners.clone(),
-            applied: self.applied.index,
+            applied: log.applied.index,
             changed_index: self.writes.changed_index(),
-            waiting_for: self.waiting_for(cx),
-            damaged: self.copier.damaged()
+            waiting_for: self.clean_stop.waiting_for(log, rejoin, cx),
+            damaged: self.fetcher.damaged()
                 + self.backfill.ranges()
-                + usize::from(cx.store.has_pending_imports(self.shard)),
+                + usize::from(cx.store.has_pending_imports(log.shard)),
             uncopied: self.backfill.ranges(),
-            producer_table_percent: self.state.producer_table_percent(),
-            unsettled_transactions: self.state.transactions.unsettled(),
-            halt: self.halted.as_ref().map(|halted| halted.reason),
-            may_have_applied_more: !self.rejoin.is_cleared() || self.applied < self.needed(),
-            mends: self.mends,
-            agreed_index: self.comparison.agreed_index(),
-            differs_from: self.comparison.differing().to_vec(),
-            counters: self.state.counters,
-            clock_skew: self.state.clock.skew(),
-            lagging: self.lagging(cx),
-            clock_notice: self.state.clock.notice(),
-            last_applied: self.state.lineage.name(self.applied),
-            milestone: self.rejoin.commit_point(),
+            producer_table_percent: log.state.producer_table_percent(),
+            unsettled_transactions: log.state.transactions.unsettled(),
+            halt: log.halted.as_ref().map(|halted| halted.reason),
+            may_have_applied_more: !rejoin.is_cleared() || log.applied < self.needed(),
+            mends: log.mends,
+            agreed_index: self.consistency_check.agreed_index(),
+            differs_from: self.consistency_check.differing().to_vec(),
+            counters: log.state.counters,
+            clock_skew: log.state.clock.skew(),
+            lagging: self.leadership.as_ref().map(|it| it.lagging(log, cx)).unwrap_or_default(),
+            clock_notice: log.state.clock.notice(),
+            last_applied: log.state.lineage.name(log.applied),
+            milestone: self.history.given_commit_point(),
             is_rolled_back: self.is_rolled_back(),
-            is_disk_hung: self.is_disk_hung(cx),
-            lost: self.lost_slices(cx),
-            has_lost: self.has_lost(),
-            is_enrolled: self.is_enrolled(),
-            conflicts_with: self.peers_in_conflict(cx),
+            is_disk_hung: self.writes.is_disk_hung(cx),
+            lost: self.fetcher.lost_slices(log, cx),
+            has_lost: rejoin.has_lost(),
+            is_enrolled: rejoin.is_enrolled(),
+            conflicts_with: links.peers_in_conflict(cx),
         }
-    }
-
-    fn leader(&self) -> Option<NodeId> {
-        Some(NodeId(self.raft.raft.leader_id as u32)).filter(|node| node.0 != 0)
-    }
-
-    /// The other nodes that may have a copy of the shard.
-    fn peers(&self, cx: &Context) -> Vec<NodeId> {
-        let mut peers = [&self.state.members.voters, cx.wanted(self.shard)].concat();
-        peers.retain(|&peer| peer != cx.me);
-        peers.sort_unstable();
-        peers.dedup();
-        peers
-    }
-
-    fn log_end(&self) -> LogEnd {
-        let log = &self.raft.raft.raft_log;
-        LogEnd { term: log.last_term(), index: log.last_index() }
     }
 
     /// Whether its state and its slices agree, and are no older than it may once have shown.
     fn is_caught_up(&self) -> bool {
-        self.rejoin.is_cleared() && self.halted.is_none() && self.applied >= self.needed()
+        self.rejoin.is_cleared() && self.log.halted.is_none() && self.log.applied >= self.needed()
     }
 
     /// What it must have applied to be caught up.
     fn needed(&self) -> LogEnd {
-        self.rejoin.floor().max(self.copier.trusted_from())
+        self.rejoin.floor().max(self.fetcher.trusted_from())
     }
-}
-
-/// Raft for a log whose `entries` follow `applied`, as of which the shard was in `state`.
-fn start_raft(
-    applied: LogEnd,
-    ballot: DurableRaftState,
-    state: &ShardState,
-    entries: Vec<raft::eraftpb::Entry>,
-    cx: &Context,
-) -> RawNode<RaftStorage> {
-    let tail = RaftStorage::new(applied, ballot, &state.members, entries);
-    let config = raft::Config {
-        applied: applied.index,
-        ..leadership::election::raft_config(cx.me, &cx.tuning)
-    };
-    let silent = slog::Logger::root(slog::Discard, slog::o!());
-    RawNode::new(&config, tail, &silent).expect("the configuration is valid")
 }

@@ -13,6 +13,9 @@ use tagline_log::{LogEnd, NodeId};
 use crate::context::Context;
 use crate::peer::message::Message;
 use crate::replica::Replica;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::rejoin::poll::RejoinState;
 
 /// How often a follower says that it has deferred a copy, and for how long its word holds.
 const REPORT_TICKS: u64 = 5;
@@ -41,73 +44,69 @@ impl IncompleteReplicas {
     }
 }
 
+/// A replica that is halted at an entry keeps all later ones in its log, which is as good.
+fn report_while_halted(
+    leader: NodeId,
+    log: &ReplicatedLog,
+    links: &PeerLinks,
+    rejoin: &RejoinState,
+    cx: &mut Context,
+) {
+    let raft_log = &log.raft.raft.raft_log;
+    let members = log.members_through(raft_log.committed.min(raft_log.persisted));
+    if members.joint.is_some() && rejoin.is_cleared() && cx.store.is_whole(log.shard) {
+        links.send(leader, Message::Whole(members.changes), cx);
+    }
+}
+
 impl Replica {
-    pub(crate) fn has_deferred_copy(&self) -> bool {
-        self.ballot.0.has_deferred_copy
-    }
-
-    pub(crate) fn set_deferred_copy(&mut self, has_deferred_copy: bool, cx: &mut Context) {
-        if self.has_deferred_copy() != has_deferred_copy {
-            self.ballot.0.has_deferred_copy = has_deferred_copy;
-            cx.store.set_ballot(self.shard, self.ballot.0);
+    pub(crate) fn tick_incomplete_replicas(&mut self, cx: &mut Context) {
+        if self.log.has_deferred_copy() && cx.store.is_whole(self.log.shard) {
+            self.log.set_deferred_copy(false, cx);
         }
-    }
-
-    pub(crate) fn tick_wholeness(&mut self, cx: &mut Context) {
-        if self.has_deferred_copy() && cx.store.is_whole(self.shard) {
-            self.set_deferred_copy(false, cx);
-        }
-        let Some(leader) = self.leader().filter(|&leader| leader != cx.me) else { return };
+        let Some(leader) = self.log.leader().filter(|&leader| leader != cx.me) else { return };
         let is_due = cx.ticks.is_multiple_of(REPORT_TICKS);
-        if is_due && self.has_deferred_copy() {
-            self.send(leader, Message::Deferring, cx);
-        } else if is_due && self.undecodable().is_some() {
-            self.report_while_halted(leader, cx);
-        } else if self.state.members.joint.is_some() && self.is_whole(cx) {
-            self.send(leader, Message::Whole(self.state.members.changes), cx);
-        }
-    }
-
-    /// A replica that is halted at an entry keeps all later ones in its log, which is as good.
-    fn report_while_halted(&self, leader: NodeId, cx: &mut Context) {
-        let log = &self.raft.raft.raft_log;
-        let members = self.members_through(log.committed.min(log.persisted));
-        if members.joint.is_some() && self.rejoin.is_cleared() && cx.store.is_whole(self.shard) {
-            self.send(leader, Message::Whole(members.changes), cx);
+        if is_due && self.log.has_deferred_copy() {
+            self.links.send(leader, Message::Deferring, cx);
+        } else if is_due && self.log.undecodable().is_some() {
+            report_while_halted(leader, &self.log, &self.links, &self.rejoin, cx);
+        } else if self.log.state.members.joint.is_some() && self.is_whole(cx) {
+            self.links.send(leader, Message::Whole(self.log.state.members.changes), cx);
         }
     }
 
     /// Whether its disk has every slice that its state retains.
     pub(crate) fn is_whole(&self, cx: &Context) -> bool {
         self.is_caught_up()
-            && self.applied.index <= self.raft.raft.raft_log.persisted
-            && cx.store.is_whole(self.shard)
+            && self.log.applied.index <= self.log.raft.raft.raft_log.persisted
+            && cx.store.is_whole(self.log.shard)
     }
 
     /// Tells a follower that copies to hurry, if most of the voters are copying too or are out of reach.
     pub(crate) fn handle_deferring(&mut self, follower: NodeId, cx: &mut Context) {
-        self.wholeness.deferring.insert(follower, cx.ticks);
-        let Some(leadership) = self.leadership.as_ref().filter(|_| self.state.format >= 22) else {
+        self.incomplete_replicas.deferring.insert(follower, cx.ticks);
+        let Some(leadership) = self.leadership.as_ref().filter(|_| self.log.state.format >= 22)
+        else {
             return;
         };
         let has_copy = |node| match node == cx.me {
-            true => !self.has_deferred_copy(),
+            true => !self.log.has_deferred_copy(),
             false => {
-                !self.is_out_of_reach(node, cx)
-                    && !self.wholeness.is_deferring(node, cx)
-                    && !leadership.steering.is_copying(node)
+                !self.follower_watch.is_out_of_reach(node, cx)
+                    && !self.incomplete_replicas.is_deferring(node, cx)
+                    && !leadership.reconciler.is_copying(node)
             }
         };
-        if !self.state.members.is_quorum(has_copy) {
-            self.send(follower, Message::Hurry(leadership.term), cx);
+        if !self.log.state.members.is_quorum(has_copy) {
+            self.links.send(follower, Message::Hurry(leadership.term), cx);
         }
     }
 
     /// Whether most of the new voters have all that was committed before the group became joint.
     /// What came later was committed by a majority of them.
     pub(crate) fn can_spare_old_voters(&self, cx: &Context) -> bool {
-        let members = &self.state.members;
-        let is_whole = |node: &&NodeId| match self.wholeness.whole.get(node) {
+        let members = &self.log.state.members;
+        let is_whole = |node: &&NodeId| match self.incomplete_replicas.whole.get(node) {
             Some(&(changes, at)) => changes == members.changes && cx.ticks <= at + VALID_TICKS,
             None => **node == cx.me && self.is_whole(cx),
         };
@@ -122,15 +121,17 @@ impl Replica {
         end: LogEnd,
         cx: &mut Context,
     ) {
-        let log = &self.raft.raft.raft_log;
-        let shared =
-            (log.committed + 1..=log.last_index().min(end.index)).rev().find_map(|index| {
-                let term = lineage.term_at(index).filter(|&term| log.match_term(index, term))?;
+        let raft_log = &self.log.raft.raft.raft_log;
+        let shared = (raft_log.committed + 1..=raft_log.last_index().min(end.index))
+            .rev()
+            .find_map(|index| {
+                let term =
+                    lineage.term_at(index).filter(|&term| raft_log.match_term(index, term))?;
                 Some(LogEnd { term, index })
             });
-        if let Some(shared) = shared.filter(|_| self.halted.is_none()) {
-            self.note_commit(shared);
-            while self.raft.has_ready() {
+        if let Some(shared) = shared.filter(|_| self.log.halted.is_none()) {
+            self.log.note_commit(shared);
+            while self.log.raft.has_ready() {
                 self.handle_ready(cx);
             }
         }

@@ -6,6 +6,9 @@
 
 use crate::context::Context;
 use crate::replica::Replica;
+use crate::replica::leadership::Elections;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::repair::catch_up::ReplicaFetcher;
 
 #[derive(Default)]
 pub(super) struct Abstention {
@@ -15,32 +18,43 @@ pub(super) struct Abstention {
     leaderless_ticks: u64,
 }
 
-impl Replica {
-    pub(super) fn tick_abstention(&mut self, cx: &Context) {
-        let (is_whole, has_leader) = (self.is_whole(cx), self.leader().is_some());
-        let abstention = &mut self.elections.abstention;
-        abstention.has_been_whole |= is_whole;
-        abstention.leaderless_ticks = if has_leader { 0 } else { abstention.leaderless_ticks + 1 };
-    }
-
+impl Elections {
     pub(crate) fn leaderless_ticks(&self) -> u64 {
-        self.elections.abstention.leaderless_ticks
+        self.abstention.leaderless_ticks
     }
 
     /// Whether it withholds its vote, because the others have yet to have their chance.
-    pub(super) fn abstains(&self) -> bool {
-        self.is_holding_back(self.patience_ticks())
+    pub(super) fn abstains(&self, log: &ReplicatedLog, fetcher: &ReplicaFetcher) -> bool {
+        self.is_holding_back(self.patience_ticks(), log, fetcher)
     }
 
     /// It campaigns only if its vote has not helped a whole replica to win.
-    pub(super) fn leaves_lead_to_others(&self) -> bool {
-        self.is_holding_back(2 * self.patience_ticks())
+    pub(super) fn leaves_lead_to_others(
+        &self,
+        log: &ReplicatedLog,
+        fetcher: &ReplicaFetcher,
+    ) -> bool {
+        self.is_holding_back(2 * self.patience_ticks(), log, fetcher)
     }
 
-    fn is_holding_back(&self, patience_ticks: u64) -> bool {
-        let Abstention { has_been_whole, leaderless_ticks } = self.elections.abstention;
+    fn is_holding_back(
+        &self,
+        patience_ticks: u64,
+        log: &ReplicatedLog,
+        fetcher: &ReplicaFetcher,
+    ) -> bool {
+        let Abstention { has_been_whole, leaderless_ticks } = self.abstention;
         !has_been_whole
-            && (self.is_backfilling() || self.copier.is_catching_up())
+            && (log.is_backfilling() || fetcher.is_catching_up())
             && leaderless_ticks < patience_ticks
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_abstention(&mut self, cx: &Context) {
+        let (is_whole, has_leader) = (self.is_whole(cx), self.log.leader().is_some());
+        let abstention = &mut self.elections.abstention;
+        abstention.has_been_whole |= is_whole;
+        abstention.leaderless_ticks = if has_leader { 0 } else { abstention.leaderless_ticks + 1 };
     }
 }

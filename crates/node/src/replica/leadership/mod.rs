@@ -1,9 +1,8 @@
-//! Elections, changes of membership, and which replica leads.
+//! Elections, and which replica leads.
 
 mod abstention;
 pub(crate) mod election;
 mod election_timeout;
-mod membership;
 mod quiescence;
 pub(crate) mod reconcile;
 mod stalled_quorum;

@@ -15,6 +15,9 @@ use tagline_log::{NodeId, ShardId};
 use crate::context::Context;
 use crate::peer::message::Message;
 use crate::replica::Replica;
+use crate::replica::leadership::Elections;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
 
 /// The time between keepalives to a follower that watches the leader.
 const WATCH_TICKS: u64 = 100;
@@ -36,49 +39,105 @@ pub(crate) enum Quiescence {
     Following { until_tick: u64 },
 }
 
-impl Replica {
+/// The followers of a settled leader, each with the time between its keepalives.
+fn followers(log: &ReplicatedLog, cx: &Context) -> Vec<(NodeId, u64)> {
+    let followers = &cx.wanted(log.shard)[1..];
+    let watchers = followers.len().div_ceil(2);
+    let period = |rank| if rank < watchers { WATCH_TICKS } else { KEEPALIVE_TICKS };
+    followers.iter().enumerate().map(|(rank, &follower)| (follower, period(rank))).collect()
+}
+
+fn send_keepalive(
+    follower: NodeId,
+    period_ticks: u64,
+    log: &ReplicatedLog,
+    links: &PeerLinks,
+    cx: &mut Context,
+) {
+    let (term, commit) = (log.term(), log.applied.index);
+    links.send(follower, Message::Keepalive { term, commit, period_ticks }, cx);
+}
+
+impl Elections {
     /// Whether Raft's timers are stopped.
     pub(crate) fn is_quiescent(&self) -> bool {
-        matches!(
-            self.elections.quiescence,
-            Quiescence::Leading { .. } | Quiescence::Following { .. }
-        )
-    }
-
-    pub(crate) fn tick_quiescence(&mut self, cx: &mut Context) {
-        let last_index = self.log_end().index;
-        match self.elections.quiescence {
-            Quiescence::Following { until_tick } if cx.ticks < until_tick => {}
-            Quiescence::Following { .. } => self.wake_group(cx),
-            _ if !self.is_settled(cx) => self.wake(),
-            Quiescence::Leading { index } if index == last_index => self.keep_alive(cx),
-            Quiescence::Idle { index, since_tick } if index == last_index => {
-                if cx.ticks >= since_tick + cx.tuning.quiesce_after_ticks {
-                    self.quiesce(cx);
-                }
-            }
-            _ => {
-                self.wake();
-                self.elections.quiescence =
-                    Quiescence::Idle { index: last_index, since_tick: cx.ticks };
-            }
-        }
+        matches!(self.quiescence, Quiescence::Leading { .. } | Quiescence::Following { .. })
     }
 
     /// Starts Raft's timers again, from zero.
-    pub(crate) fn wake(&mut self) {
+    pub(crate) fn wake(&mut self, log: &mut ReplicatedLog) {
         if self.is_quiescent() {
-            self.raft.raft.election_elapsed = 0;
+            log.raft.raft.election_elapsed = 0;
         }
-        self.elections.quiescence = Quiescence::Awake;
+        self.quiescence = Quiescence::Awake;
     }
 
     /// Has a quiescent follower find out whether it still has a leader. If it has, heartbeats
     /// resume before anyone campaigns. If not, the other followers' leases end with its own.
-    pub(crate) fn wake_group(&mut self, cx: &mut Context) {
-        if matches!(self.elections.quiescence, Quiescence::Following { .. }) {
-            self.wake();
-            self.peers(cx).into_iter().for_each(|peer| self.send(peer, Message::Wake, cx));
+    pub(crate) fn wake_group(
+        &mut self,
+        log: &mut ReplicatedLog,
+        links: &PeerLinks,
+        cx: &mut Context,
+    ) {
+        if matches!(self.quiescence, Quiescence::Following { .. }) {
+            self.wake(log);
+            log.peers(cx).into_iter().for_each(|peer| links.send(peer, Message::Wake, cx));
+        }
+    }
+
+    /// Tells every follower, unless one is silent. That one must hear from a leader when it is back.
+    fn quiesce(&mut self, log: &mut ReplicatedLog, links: &PeerLinks, cx: &mut Context) {
+        if followers(log, cx).iter().all(|&(follower, _)| cx.is_heard(follower)) {
+            self.quiescence = Quiescence::Leading { index: log.applied.index };
+            for (follower, period_ticks) in followers(log, cx) {
+                // Its first round may be close, and must not find this one unanswered.
+                log.note_presence(follower);
+                send_keepalive(follower, period_ticks, log, links, cx);
+            }
+        }
+    }
+
+    /// Sends the keepalives that are due, or wakes if the last was not answered. They go by the
+    /// node's ticks, so those of all its shards share their packets.
+    fn keep_alive(&mut self, log: &mut ReplicatedLog, links: &PeerLinks, cx: &mut Context) {
+        if !cx.ticks.is_multiple_of(WATCH_TICKS) {
+            return;
+        }
+        for (follower, period_ticks) in followers(log, cx) {
+            if cx.ticks.is_multiple_of(period_ticks) {
+                let progress = log.raft.raft.mut_prs().get_mut(follower.0.into());
+                if !progress.is_some_and(|it| std::mem::take(&mut it.recent_active)) {
+                    return self.wake(log);
+                }
+                send_keepalive(follower, period_ticks, log, links, cx);
+            }
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn tick_quiescence(&mut self, cx: &mut Context) {
+        let last_index = self.log.end().index;
+        match self.elections.quiescence {
+            Quiescence::Following { until_tick } if cx.ticks < until_tick => {}
+            Quiescence::Following { .. } => {
+                self.elections.wake_group(&mut self.log, &self.links, cx)
+            }
+            _ if !self.is_settled(cx) => self.elections.wake(&mut self.log),
+            Quiescence::Leading { index } if index == last_index => {
+                self.elections.keep_alive(&mut self.log, &self.links, cx)
+            }
+            Quiescence::Idle { index, since_tick } if index == last_index => {
+                if cx.ticks >= since_tick + cx.tuning.quiesce_after_ticks {
+                    self.elections.quiesce(&mut self.log, &self.links, cx);
+                }
+            }
+            _ => {
+                self.elections.wake(&mut self.log);
+                self.elections.quiescence =
+                    Quiescence::Idle { index: last_index, since_tick: cx.ticks };
+            }
         }
     }
 
@@ -88,14 +147,15 @@ impl Replica {
     /// replaced as quickly as the leader of a busy shard.
     fn is_settled(&self, cx: &Context) -> bool {
         let Some(leadership) = &self.leadership else { return false };
-        let (raft, members, wanted) = (&self.raft.raft, &self.state.members, cx.wanted(self.shard));
-        self.applied == self.log_end()
-            && self.shard != ShardId::CONTROL
-            && raft.prs().iter().all(|(_, progress)| progress.matched == self.applied.index)
-            && leadership.steering.transfer_target.is_none()
+        let (raft, members, wanted) =
+            (&self.log.raft.raft, &self.log.state.members, cx.wanted(self.log.shard));
+        self.log.applied == self.log.end()
+            && self.log.shard != ShardId::CONTROL
+            && raft.prs().iter().all(|(_, progress)| progress.matched == self.log.applied.index)
+            && leadership.reconciler.transfer_target.is_none()
             && cx.ticks >= cx.shuns_lead_until
             && !cx.health.is_sick()
-            && !self.has_deferred_copy()
+            && !self.log.has_deferred_copy()
             && !members.is_quorum(|node| cx.space_of(node) < cx.store.space() && node != cx.me)
             && self.elections.timeout.factor() == 1
             && wanted.first() == Some(&cx.me)
@@ -103,48 +163,6 @@ impl Replica {
             && members.joint.is_none()
             && members.voters.len() == wanted.len()
             && members.voters.iter().all(|voter| wanted.contains(voter))
-    }
-
-    /// Tells every follower, unless one is silent. That one must hear from a leader when it is back.
-    fn quiesce(&mut self, cx: &mut Context) {
-        if self.followers(cx).iter().all(|&(follower, _)| cx.is_heard(follower)) {
-            self.elections.quiescence = Quiescence::Leading { index: self.applied.index };
-            for (follower, period_ticks) in self.followers(cx) {
-                // Its first round may be close, and must not find this one unanswered.
-                self.note_presence(follower);
-                self.send_keepalive(follower, period_ticks, cx);
-            }
-        }
-    }
-
-    /// Sends the keepalives that are due, or wakes if the last was not answered. They go by the
-    /// node's ticks, so those of all its shards share their packets.
-    fn keep_alive(&mut self, cx: &mut Context) {
-        if !cx.ticks.is_multiple_of(WATCH_TICKS) {
-            return;
-        }
-        for (follower, period_ticks) in self.followers(cx) {
-            if cx.ticks.is_multiple_of(period_ticks) {
-                let progress = self.raft.raft.mut_prs().get_mut(follower.0.into());
-                if !progress.is_some_and(|it| std::mem::take(&mut it.recent_active)) {
-                    return self.wake();
-                }
-                self.send_keepalive(follower, period_ticks, cx);
-            }
-        }
-    }
-
-    /// The followers of a settled leader, each with the time between its keepalives.
-    fn followers(&self, cx: &Context) -> Vec<(NodeId, u64)> {
-        let followers = &cx.wanted(self.shard)[1..];
-        let watchers = followers.len().div_ceil(2);
-        let period = |rank| if rank < watchers { WATCH_TICKS } else { KEEPALIVE_TICKS };
-        followers.iter().enumerate().map(|(rank, &follower)| (follower, period(rank))).collect()
-    }
-
-    fn send_keepalive(&self, follower: NodeId, period_ticks: u64, cx: &mut Context) {
-        let (term, commit) = (self.raft.raft.term, self.applied.index);
-        self.send(follower, Message::Keepalive { term, commit, period_ticks }, cx);
     }
 
     /// Gives Raft the heartbeat, and goes quiescent if this replica agrees with all of it.
@@ -157,14 +175,14 @@ impl Replica {
     ) {
         let (msg_type, from, to) = (MessageType::MsgHeartbeat, leader.0.into(), cx.me.0.into());
         self.step(RaftMessage { msg_type, from, to, term, commit, ..Default::default() }, cx);
-        let is_current = self.raft.raft.term == term && self.log_end().index == commit;
-        if is_current && self.leader() == Some(leader) {
+        let is_current = self.log.term() == term && self.log.end().index == commit;
+        if is_current && self.log.leader() == Some(leader) {
             let until_tick = cx.ticks + OVERDUE_FACTOR * period_ticks.min(KEEPALIVE_TICKS);
             self.elections.quiescence = Quiescence::Following { until_tick };
         }
         // Its log is complete, so the leader cannot tell that the group is in trouble.
-        if self.halted.is_some() {
-            self.wake_group(cx);
+        if self.log.halted.is_some() {
+            self.elections.wake_group(&mut self.log, &self.links, cx);
         }
     }
 }

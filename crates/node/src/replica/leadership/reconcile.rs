@@ -12,7 +12,13 @@ use super::stalled_quorum::StalledVoters;
 use crate::context::Context;
 use crate::health::Fitness;
 use crate::replica::Replica;
+use crate::replica::disk_full::follower_watch::FollowerWatch;
+use crate::replica::disk_full::incomplete_replicas::IncompleteReplicas;
+use crate::replica::leadership::Elections;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
 use crate::replica::write::entry;
+use crate::replica::write::leader::Leadership;
 
 /// The leader takes stock this often.
 const PERIOD_TICKS: u64 = 10;
@@ -44,7 +50,7 @@ pub(crate) struct Reconciler {
     sick_retry_tick: u64,
     /// Until when each follower is taken to have a snapshot, and so is not sent another.
     snapshot_confirmed_until: BTreeMap<NodeId, u64>,
-    pub(super) standstills: StalledVoters,
+    pub(super) stalled_voters: StalledVoters,
 }
 
 impl Reconciler {
@@ -59,86 +65,64 @@ impl Reconciler {
     }
 }
 
-impl Replica {
-    pub(crate) fn steer(&mut self, cx: &mut Context) {
-        self.follow_role(cx);
-        self.judge_takeover(cx);
-        let Some(leadership) = &mut self.leadership else { return };
-        if leadership.steering.transfer_target.is_some()
-            && cx.ticks >= leadership.steering.handover_deadline
-        {
-            self.raft.raft.abort_leader_transfer();
-            let sick_retry_tick = cx.ticks + SICK_RETRY_TICKS;
-            leadership.steering = Reconciler { sick_retry_tick, ..Reconciler::default() };
-        }
-        if cx.ticks.is_multiple_of(SNAPSHOT_TICKS) {
-            let confirmed = &mut leadership.steering.snapshot_confirmed_until;
-            confirmed.retain(|_, until| cx.ticks < *until);
-            for peer in self.state.members.all().filter(|peer| !confirmed.contains_key(peer)) {
-                self.raft.report_snapshot(peer.0.into(), SnapshotStatus::Failure);
-            }
-        }
-        if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.steering.transfer_target.is_none() {
-            self.take_stock(cx);
-            self.note_standstills();
-            match self.choose_heir(cx).or_else(|| self.choose_successor(cx)) {
-                Some(transfer_target) => {
-                    self.begin_handover(transfer_target, cx.health.is_sick(), cx)
-                }
-                None if self.leave_if_cut_off(cx) => {}
-                None => self.change_members(cx),
-            }
-        }
-    }
-
-    pub(crate) fn handle_has_snapshot(&mut self, follower: NodeId, term: u64, cx: &mut Context) {
-        if let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == term) {
-            let until = cx.ticks + CONFIRMED_TICKS;
-            leadership.steering.snapshot_confirmed_until.insert(follower, until);
-            self.tell_if_awaited(follower, cx);
-        }
-    }
-
+impl Elections {
     /// A transfer target may reach its leader and too few others. It is then not handed the lead again at once.
-    fn judge_takeover(&mut self, cx: &mut Context) {
-        let (term, leader) = (self.raft.raft.term, self.leader());
-        let ended =
-            self.elections.offered_term.take_if(|&mut offered| term > offered || leader.is_some());
+    fn judge_takeover(&mut self, log: &ReplicatedLog, cx: &mut Context) {
+        let (term, leader) = (log.term(), log.leader());
+        let ended = self.offered_term.take_if(|&mut offered| term > offered || leader.is_some());
         if ended.is_some() && leader != Some(cx.me) {
             cx.health.note_lost_lead(cx.ticks);
         }
     }
+}
 
-    pub(crate) fn steering(&mut self) -> &mut Reconciler {
-        &mut self.leadership.as_mut().expect("only leaders steer").steering
+impl Leadership {
+    pub(crate) fn handle_has_snapshot(
+        &mut self,
+        follower: NodeId,
+        term: u64,
+        log: &ReplicatedLog,
+        links: &PeerLinks,
+        follower_watch: &FollowerWatch,
+        cx: &mut Context,
+    ) {
+        if self.term == term {
+            self.reconciler.snapshot_confirmed_until.insert(follower, cx.ticks + CONFIRMED_TICKS);
+            self.tell_if_awaited(follower, log, links, follower_watch, cx);
+        }
     }
 
     pub(crate) fn streak(&self, node: NodeId) -> u32 {
-        self.leadership.as_ref().and_then(|it| it.steering.streaks.get(&node).copied()).unwrap_or(0)
+        self.reconciler.streaks.get(&node).copied().unwrap_or(0)
     }
 
-    fn take_stock(&mut self, cx: &Context) {
-        let (due, last) = (self.steering().committed, self.log_end().index);
+    fn take_stock(&mut self, log: &ReplicatedLog, cx: &Context) {
+        let (due, last) = (self.reconciler.committed, log.end().index);
         let keeps_up = |node: NodeId| {
-            let progress = self.raft.raft.prs().get(node.0.into());
+            let progress = log.raft.raft.prs().get(node.0.into());
             // On a quiet shard, a peer that has everything is never taken out of probing.
             let is_replicating =
                 |it: &&raft::Progress| it.state == ProgressState::Replicate || it.matched == last;
             cx.is_heard(node) && progress.filter(is_replicating).is_some_and(|it| it.matched >= due)
         };
-        let peers = self.state.members.all().filter(|&node| node != cx.me && keeps_up(node));
+        let peers = log.state.members.all().filter(|&node| node != cx.me && keeps_up(node));
         let streaks = peers.map(|node| (node, self.streak(node).saturating_add(1))).collect();
-        let committed = self.raft.raft.raft_log.committed;
-        (self.steering().committed, self.steering().streaks) = (committed, streaks);
+        let committed = log.committed();
+        (self.reconciler.committed, self.reconciler.streaks) = (committed, streaks);
     }
 
     /// The fittest replica that should lead instead, and of equals the most preferred.
-    fn choose_heir(&mut self, cx: &Context) -> Option<NodeId> {
-        let wanted = cx.wanted(self.shard);
+    fn choose_heir(
+        &self,
+        log: &ReplicatedLog,
+        incomplete_replicas: &IncompleteReplicas,
+        cx: &Context,
+    ) -> Option<NodeId> {
+        let wanted = cx.wanted(log.shard);
         // A crowd that fills the controller's small machine would fill the next one.
         let is_crowded = cx.health.vitals.is_cpu_bound && cx.topology.is_crowded(cx.me);
         let is_sick = cx.health.is_sick()
-            && cx.ticks >= self.steering().sick_retry_tick
+            && cx.ticks >= self.reconciler.sick_retry_tick
             && (!is_crowded || cx.health.is_hung());
         let is_stopping = cx.ticks < cx.shuns_lead_until;
         let must_leave = is_stopping || !wanted.contains(&cx.me);
@@ -151,30 +135,30 @@ impl Replica {
         };
         let own_space = cx.store.space();
         let has_more_room = |node| cx.space_of(node) < own_space && self.streak(node) > 0;
-        let is_too_full = self.state.members.is_quorum(has_more_room);
-        let is_lacking = self.has_deferred_copy();
+        let is_too_full = log.state.members.is_quorum(has_more_room);
+        let is_lacking = log.has_deferred_copy();
         let is_urgent = is_sick || is_stopping || is_too_full || is_lacking;
         let needed = if is_urgent { 1 } else { HANDOVER_PERIODS };
         let preferred = wanted.iter().copied().take_while(|&node| is_urgent || node != cx.me);
         let suits = |space| space < own_space || space == own_space && !is_too_full;
         let able = preferred.filter(|&node| {
-            self.state.members.new_group().contains(&node)
+            log.state.members.new_group().contains(&node)
                 && self.streak(node) >= needed
                 && cx.fitness(node) <= least_fit
                 && (must_leave || !cx.has_hung_read(node))
-                && (must_leave || is_sick || !self.wholeness.is_deferring(node, cx))
+                && (must_leave || is_sick || !incomplete_replicas.is_deferring(node, cx))
                 && (must_leave || is_sick || is_lacking || suits(cx.space_of(node)))
         });
         let transfer_target = able.min_by_key(|&node| cx.fitness(node));
-        transfer_target.filter(|_| cx.health.is_stalled() || !self.raft.raft.has_pending_conf())
+        transfer_target.filter(|_| cx.health.is_stalled() || !log.raft.raft.has_pending_conf())
     }
 
     /// A leader whose vote is about to end hands over at once, and its transfer target ends it.
-    fn choose_successor(&self, cx: &Context) -> Option<NodeId> {
-        let new = self.state.members.new_group();
+    fn choose_successor(&self, log: &ReplicatedLog, cx: &Context) -> Option<NodeId> {
+        let new = log.state.members.new_group();
         let able = new.iter().copied().filter(|&node| self.streak(node) > 0);
         let transfer_target = able.min_by_key(|&node| cx.fitness(node));
-        transfer_target.filter(|_| !new.contains(&cx.me) && !self.raft.raft.has_pending_conf())
+        transfer_target.filter(|_| !new.contains(&cx.me) && !log.raft.raft.has_pending_conf())
     }
 
     /// If commits may be stuck, it does not wait long for them.
@@ -182,41 +166,40 @@ impl Replica {
         &mut self,
         transfer_target: NodeId,
         may_be_stuck: bool,
+        log: &ReplicatedLog,
         cx: &Context,
     ) {
-        tracing::info!(shard = %self.shard, heir = %transfer_target, "handing over");
-        self.steering().transfer_target = Some(transfer_target);
+        tracing::info!(shard = %log.shard, heir = %transfer_target, "handing over");
+        self.reconciler.transfer_target = Some(transfer_target);
         // The target must have every entry, so behind a full link no shorter handover could succeed.
         let drain_ticks = SICK_DRAIN_TICKS + cx.health.commit_delay_ticks();
         let drain_ticks = if cx.health.is_stalled() { 0 } else { drain_ticks };
         let drain_deadline = may_be_stuck.then_some(cx.ticks + drain_ticks);
-        self.steering().drain_deadline = drain_deadline;
-        self.steering().handover_deadline = drain_deadline.unwrap_or(cx.ticks) + HANDOVER_TICKS;
+        self.reconciler.drain_deadline = drain_deadline;
+        self.reconciler.handover_deadline = drain_deadline.unwrap_or(cx.ticks) + HANDOVER_TICKS;
     }
 
     /// Completes a handover once no client would be left in doubt, if the disk allows that.
-    pub(crate) fn hand_over(&mut self, cx: &Context) {
-        if let Some(leadership) = &self.leadership
-            && let Some(transfer_target) = leadership.steering.transfer_target
-            && (leadership.is_quiet()
-                || leadership.steering.drain_deadline.is_some_and(|at| cx.ticks >= at))
+    pub(crate) fn hand_over(&self, log: &mut ReplicatedLog, cx: &Context) {
+        if let Some(transfer_target) = self.reconciler.transfer_target
+            && (self.is_quiet() || self.reconciler.drain_deadline.is_some_and(|at| cx.ticks >= at))
         {
-            self.raft.transfer_leader(transfer_target.0.into());
+            log.raft.transfer_leader(transfer_target.0.into());
         }
     }
 
-    fn change_members(&mut self, cx: &Context) {
-        let members = &self.state.members;
+    fn change_members(&self, can_spare_old_voters: bool, log: &mut ReplicatedLog, cx: &Context) {
+        let members = &log.state.members;
         let version = cx.topology.version.max(members.topology_version);
-        let is_copying = |node| self.leadership.as_ref().is_some_and(|it| it.copying.has(node));
+        let is_copying = |node| self.copying.has(node);
         let is_held_back = |node| is_copying(node) && !members.voters.contains(&node);
         let keeps_up =
             |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS && !is_held_back(node);
         // A move cannot end while there is a learner, so that one keeps its replica.
-        let is_kept = |node| self.may_salvage_from(node, cx);
-        let change = match members.next_step(cx.wanted(self.shard), keeps_up, is_kept) {
+        let is_kept = |node| log.may_salvage_from(node, cx);
+        let change = match members.next_step(cx.wanted(log.shard), keeps_up, is_kept) {
             Some(Change::LeaveJoint)
-                if members.new_group().contains(&cx.me) && self.can_spare_old_voters(cx) =>
+                if members.new_group().contains(&cx.me) && can_spare_old_voters =>
             {
                 Change::LeaveJoint
             }
@@ -234,9 +217,48 @@ impl Replica {
             Some(change) => change,
         };
         // A change waits for an entry of this term, lest it race one from an earlier leader.
-        if self.leading_term().is_some() && !self.raft.raft.has_pending_conf() {
+        if self.term == log.applied.term && !log.raft.raft.has_pending_conf() {
             let step = entry::seal_change(&change, version);
-            self.raft.propose_conf_change(Vec::new(), step).expect("a leader takes changes");
+            log.raft.propose_conf_change(Vec::new(), step).expect("a leader takes changes");
+        }
+    }
+}
+
+impl Replica {
+    pub(crate) fn steer(&mut self, cx: &mut Context) {
+        self.follow_role(cx);
+        self.elections.judge_takeover(&self.log, cx);
+        let can_spare_old_voters =
+            self.log.state.members.joint.is_some() && self.can_spare_old_voters(cx);
+        let Some(leadership) = &mut self.leadership else { return };
+        if leadership.reconciler.transfer_target.is_some()
+            && cx.ticks >= leadership.reconciler.handover_deadline
+        {
+            self.log.raft.raft.abort_leader_transfer();
+            let sick_retry_tick = cx.ticks + SICK_RETRY_TICKS;
+            leadership.reconciler = Reconciler { sick_retry_tick, ..Reconciler::default() };
+        }
+        if cx.ticks.is_multiple_of(SNAPSHOT_TICKS) {
+            let confirmed = &mut leadership.reconciler.snapshot_confirmed_until;
+            confirmed.retain(|_, until| cx.ticks < *until);
+            for peer in self.log.state.members.all().filter(|peer| !confirmed.contains_key(peer)) {
+                self.log.raft.report_snapshot(peer.0.into(), SnapshotStatus::Failure);
+            }
+        }
+        if cx.ticks.is_multiple_of(PERIOD_TICKS) && leadership.reconciler.transfer_target.is_none()
+        {
+            leadership.take_stock(&self.log, cx);
+            leadership.note_stalled_voters(&self.log);
+            match leadership
+                .choose_heir(&self.log, &self.incomplete_replicas, cx)
+                .or_else(|| leadership.choose_successor(&self.log, cx))
+            {
+                Some(transfer_target) => {
+                    leadership.begin_handover(transfer_target, cx.health.is_sick(), &self.log, cx)
+                }
+                None if leadership.leave_if_cut_off(&self.log, cx) => {}
+                None => leadership.change_members(can_spare_old_voters, &mut self.log, cx),
+            }
         }
     }
 }

@@ -11,7 +11,8 @@ use tagline_store::DiskSpace;
 
 use crate::context::Context;
 use crate::health::Fitness;
-use crate::replica::Replica;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::write::leader::Leadership;
 
 /// A voter that owes an acknowledgement is given up on after so many of the leader's periods.
 const UNANSWERED_PERIODS: u32 = 15;
@@ -23,31 +24,30 @@ const HUNG_PERIODS: u32 = 100;
 #[derive(Default)]
 pub(crate) struct StalledVoters(BTreeMap<NodeId, (u64, u32)>);
 
-impl Replica {
-    pub(crate) fn note_standstills(&mut self) {
+impl Leadership {
+    pub(crate) fn note_stalled_voters(&mut self, log: &ReplicatedLog) {
         let (StalledVoters(known), raft) =
-            (std::mem::take(&mut self.steering().standstills), &self.raft.raft);
+            (std::mem::take(&mut self.reconciler.stalled_voters), &log.raft.raft);
         let standstill = |(&id, progress): (&u64, &raft::Progress)| {
             let (node, matched) = (NodeId(id as u32), progress.matched);
             let same = known.get(&node).filter(|it| it.0 == matched);
             let periods = same.map_or(0, |it| it.1.saturating_add(1));
             (matched < raft.raft_log.last_index()).then_some((node, (matched, periods)))
         };
-        self.steering().standstills =
+        self.reconciler.stalled_voters =
             StalledVoters(raft.prs().iter().filter_map(standstill).collect());
     }
 
     /// Says whether a handover has begun.
-    pub(crate) fn leave_if_cut_off(&mut self, cx: &mut Context) -> bool {
-        let Some(transfer_target) = self.heir_of_cut_off_leader(cx) else { return false };
+    pub(crate) fn leave_if_cut_off(&mut self, log: &ReplicatedLog, cx: &mut Context) -> bool {
+        let Some(transfer_target) = self.heir_of_cut_off_leader(log, cx) else { return false };
         cx.health.note_lost_lead(cx.ticks);
-        self.begin_handover(transfer_target, true, cx);
+        self.begin_handover(transfer_target, true, log, cx);
         true
     }
 
-    fn heir_of_cut_off_leader(&self, cx: &Context) -> Option<NodeId> {
-        let (StalledVoters(known), members) =
-            (&self.leadership.as_ref()?.steering.standstills, &self.state.members);
+    fn heir_of_cut_off_leader(&self, log: &ReplicatedLog, cx: &Context) -> Option<NodeId> {
+        let (StalledVoters(known), members) = (&self.reconciler.stalled_voters, &log.state.members);
         let has_room = |node| node == cx.me || cx.space_of(node) == DiskSpace::Plenty;
         let answers = |node| known.get(&node).is_none_or(|it| it.1 < UNANSWERED_PERIODS);
         let is_hung = |node| {

@@ -68,7 +68,7 @@ pub(super) fn finish(
             BackupPart::Slices {
                 slices: slices.into_iter().collect(),
                 through,
-                is_strained: cx.copy_pacer.serve(cx.ticks),
+                is_strained: cx.catch_up_throttle.serve(cx.ticks),
             }
         }
         Err(ReadFailure::Trimmed(tag)) if state.tags.retired().has(tag) => BackupPart::Deleted(tag),

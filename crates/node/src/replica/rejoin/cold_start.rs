@@ -12,23 +12,34 @@
 
 use tagline_log::Stamp;
 
-use crate::replica::Replica;
+use crate::replica::log::ReplicatedLog;
 
-impl Replica {
+pub(crate) struct ColdStart {
+    /// Whether the replica has seen its shard at work since the node started.
+    is_warm: bool,
+    /// Whether this process made it, empty, when the cluster was created.
+    is_original: bool,
+}
+
+impl ColdStart {
+    pub fn new(is_original: bool) -> Self {
+        Self { is_warm: false, is_original }
+    }
+
     /// Whether it must mark its first proposal, if it takes the lead now.
-    pub(crate) fn is_cold(&self) -> bool {
-        let tail = self.raft.store();
-        let unapplied = tail.end().index.saturating_sub(self.applied.index);
-        let is_blank = self.state.last_stamp == Stamp::ZERO
-            && unapplied <= tail.term_starts_after(self.applied.term).count() as u64;
-        !(self.rejoin.continuity.is_warm || self.rejoin.continuity.is_original && is_blank)
+    pub(crate) fn is_cold(&self, log: &ReplicatedLog) -> bool {
+        let tail = log.raft.store();
+        let unapplied = tail.end().index.saturating_sub(log.applied.index);
+        let is_blank = log.state.last_stamp == Stamp::ZERO
+            && unapplied <= tail.term_starts_after(log.applied.term).count() as u64;
+        !(self.is_warm || self.is_original && is_blank)
     }
 
     /// Notes whether a living leader has got past the proposal that it would have marked.
-    pub(crate) fn note_warmth(&mut self) {
-        self.rejoin.continuity.is_warm = self.rejoin.continuity.is_warm
-            || self.leader().is_some()
-                && self.applied.term == self.raft.raft.term
-                && self.state.has_proposal_in_term;
+    pub(crate) fn note_warmth(&mut self, log: &ReplicatedLog) {
+        self.is_warm = self.is_warm
+            || log.leader().is_some()
+                && log.applied.term == log.term()
+                && log.state.has_proposal_in_term;
     }
 }

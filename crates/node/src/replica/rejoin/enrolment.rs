@@ -12,7 +12,7 @@
 //! absent, nobody is elected who could enrol others, and the shard stops until they are back.
 //!
 //! That takes disks which keep their entries, and a node that leaves a shard deletes its replica. So
-//! an empty replica [waits for a leader](Replica::may_have_left) if its node may have been asked back.
+//! an empty replica [waits for a leader](RejoinState::may_have_left) if its node may have been asked back.
 //!
 //! An old copy of the right disk has the right id. The [poll](super::poll) deals with that.
 
@@ -25,6 +25,10 @@ use tagline_log::{DiskId, LogEnd, NodeId};
 use crate::context::Context;
 use crate::peer::message::{Incarnation, Message};
 use crate::replica::Replica;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::rejoin::forced_recovery::RecoveryState;
+use crate::replica::rejoin::poll::RejoinState;
 use crate::replica::write::entry::{self, Payload};
 
 /// How often a directory of format 18 asks to have its id recorded.
@@ -77,40 +81,39 @@ pub(crate) enum DiskStanding {
     Stranded,
 }
 
-impl Replica {
-    /// A state that has diverged proves nothing.
-    pub(crate) fn logged_disks(&self) -> LoggedDisks {
-        if self.has_diverged() {
-            return LoggedDisks::default();
-        }
-        let (mut upcoming, mut committed) = (self.state.disks.clone(), self.state.disks.clone());
-        for (node, disk, at) in self.unapplied().filter_map(entry::decode_enrolment) {
-            // A leader proposes an enrolment only once the one before it has committed.
-            committed.clone_from(&upcoming);
-            upcoming.enrol(node, disk, at);
-        }
-        LoggedDisks { end: self.log_end(), upcoming, committed }
+/// A state that has diverged proves nothing.
+pub(crate) fn logged_disks(log: &ReplicatedLog) -> LoggedDisks {
+    if log.has_diverged() {
+        return LoggedDisks::default();
     }
+    let (mut upcoming, mut committed) = (log.state.disks.clone(), log.state.disks.clone());
+    for (node, disk, at) in log.unapplied().filter_map(entry::decode_enrolment) {
+        // A leader proposes an enrolment only once the one before it has committed.
+        committed.clone_from(&upcoming);
+        upcoming.enrol(node, disk, at);
+    }
+    LoggedDisks { end: log.end(), upcoming, committed }
+}
 
+impl RejoinState {
     /// Judges its own disk, and those of the peers that have answered its poll, by the best log among
     /// them. False if the poll must stay open, because its own does not count.
-    pub(crate) fn judge_disks(&mut self, me: NodeId) -> bool {
-        let (disk, own) = (self.disk, self.logged_disks());
-        let logs = self.rejoin.standing.reports().map(|(_, it)| &it.disks).chain([&own]);
+    pub(crate) fn judge_disks(&mut self, me: NodeId, log: &ReplicatedLog) -> bool {
+        let (disk, own) = (log.disk, logged_disks(log));
+        let logs = self.reports().map(|(_, it)| &it.disks).chain([&own]);
         let best = logs.clone().max_by_key(|it| it.end).unwrap_or(&own).upcoming.clone();
         // Its own log has its enrolment only if an earlier incarnation knew that it had committed.
         let mut proofs = logs.map(|it| &it.committed).chain([&own.upcoming]);
         let since = best.counts_since(me, disk).filter(move |&since| {
             since.index == 0 || proofs.any(|it| it.counts_since(me, disk) == Some(since))
         });
-        self.rejoin.standing.discount_reports(|node, report| !best.counts(node, report.disk));
-        if self.rejoin.standing.is_cleared() {
+        self.discount_reports(|node, report| !best.counts(node, report.disk));
+        if self.is_cleared() {
             return true;
         }
-        let members = self.rejoin.standing.newest(&self.state.members);
-        let has_lost =
-            |node| self.rejoin.standing.reports().any(|(of, it)| of == node && it.has_lost);
-        self.rejoin.standing.disk = match since {
+        let members = self.newest(&log.state.members);
+        let has_lost = |node| self.reports().any(|(of, it)| of == node && it.has_lost);
+        self.disk = match since {
             Some(since) => DiskStanding::Enrolled(since.index),
             None if !members.voters.contains(&me) => DiskStanding::Joining,
             None if members.is_quorum(|it| it != me && !has_lost(it)) => DiskStanding::Replacing,
@@ -121,35 +124,45 @@ impl Replica {
 
     /// Whether its poll must stay open because it may be empty for having left the shard. The voters that
     /// it knows of could then be a group of the past, whose successors are on the wrong disks.
-    pub(crate) fn may_have_left(&self, cx: &Context) -> bool {
-        self.is_empty()
-            && cx.placement(self.shard).may_have_left(cx.me)
-            && !self.rejoin.recovery.is_first(self.rejoin.incarnation)
-            && !self.rejoin.standing.reports().any(|(_, it)| it.is_leader)
+    pub(crate) fn may_have_left(
+        &self,
+        log: &ReplicatedLog,
+        links: &PeerLinks,
+        recovery: &RecoveryState,
+        cx: &Context,
+    ) -> bool {
+        log.is_empty()
+            && cx.placement(log.shard).may_have_left(cx.me)
+            && !recovery.is_first(links.incarnation())
+            && !self.reports().any(|(_, it)| it.is_leader)
     }
 
     /// Whether it waits for a leader for that reason, and all have answered, but too few with a log.
-    pub(crate) fn awaits_leader_in_vain(&self, cx: &Context) -> bool {
-        let members = self.rejoin.standing.newest(&self.state.members);
-        let has_log = |node| {
-            self.rejoin
-                .standing
-                .reports()
-                .any(|(of, it)| of == node && it.end.index > 0 && !it.has_lost)
-        };
-        self.rejoin.standing.is_polling()
-            && self.may_have_left(cx)
-            && self.rejoin.standing.waiting_for(members, cx.placement(self.shard)).is_empty()
+    pub(crate) fn awaits_leader_in_vain(
+        &self,
+        log: &ReplicatedLog,
+        links: &PeerLinks,
+        recovery: &RecoveryState,
+        cx: &Context,
+    ) -> bool {
+        let members = self.newest(&log.state.members);
+        let has_log =
+            |node| self.reports().any(|(of, it)| of == node && it.end.index > 0 && !it.has_lost);
+        self.is_polling()
+            && self.may_have_left(log, links, recovery, cx)
+            && self.unanswered(members, cx.placement(log.shard)).is_empty()
             && !members.is_quorum(has_log)
     }
+}
 
+impl Replica {
     /// Has a directory of format 18, which counts without being named, named.
     pub(crate) fn tick_enrolment(&mut self, cx: &mut Context) {
         if cx.ticks.is_multiple_of(ASK_TICKS)
-            && self.state.disks.of(cx.me) != Some(self.disk)
+            && self.log.state.disks.of(cx.me) != Some(self.log.disk)
             && self.is_caught_up()
         {
-            self.handle_enrol(cx.me, self.logged_disks().request_for(cx.me, self.disk), cx);
+            self.handle_enrol(cx.me, logged_disks(&self.log).request_for(cx.me, self.log.disk), cx);
         }
     }
 
@@ -160,38 +173,43 @@ impl Replica {
         request: EnrolmentRequest,
         cx: &mut Context,
     ) {
-        match self.leader() {
+        match self.log.leader() {
             Some(leader) if leader == cx.me => self.propose_enrolment(request, cx),
-            Some(leader) if leader == request.node => self.wake_group(cx),
-            Some(leader) if from == request.node => self.send(leader, Message::Enrol(request), cx),
+            Some(leader) if leader == request.node => {
+                self.elections.wake_group(&mut self.log, &self.links, cx)
+            }
+            Some(leader) if from == request.node => {
+                self.links.send(leader, Message::Enrol(request), cx)
+            }
             _ => {}
         }
     }
 
     /// Does nothing if this is not the moment. The node will ask again.
     fn propose_enrolment(&mut self, request: EnrolmentRequest, cx: &Context) {
-        self.wake();
-        let (EnrolmentRequest { node, disk, .. }, disks) = (request, &self.state.disks);
+        self.elections.wake(&mut self.log);
+        let (EnrolmentRequest { node, disk, .. }, disks) = (request, &self.log.state.disks);
         let present_since = disks.of(node).and_then(|present| disks.counts_since(node, present));
         let is_staying =
-            self.leadership.as_ref().is_some_and(|it| it.steering.transfer_target().is_none());
+            self.leadership.as_ref().is_some_and(|it| it.reconciler.transfer_target().is_none());
         // An enrolment that cannot commit would only cast doubt on the disk that it is to replace.
         let takes_part = |peer: NodeId| {
-            let progress = self.raft.raft.prs().get(peer.0.into());
+            let progress = self.log.raft.raft.prs().get(peer.0.into());
             cx.is_heard(peer) && progress.is_some_and(|it| it.matched > 0)
         };
         if is_staying
             && self.leading_term().is_some()
             && disks.of(node) != Some(disk)
-            && !request.is_overtaken(self.raft.raft.term, present_since)
-            && self.state.members.is_quorum(takes_part)
-            && self.unapplied().find_map(entry::decode_enrolment).is_none()
+            && !request.is_overtaken(self.log.term(), present_since)
+            && self.log.state.members.is_quorum(takes_part)
+            && self.log.unapplied().find_map(entry::decode_enrolment).is_none()
             && self
+                .log
                 .raft
                 .propose(Vec::new(), entry::encode(&Payload::Enrol((node, disk)), 0))
                 .is_ok()
         {
-            tracing::info!(shard = %self.shard, %node, %disk, "enrolling a disk");
+            tracing::info!(shard = %self.log.shard, %node, %disk, "enrolling a disk");
         }
     }
 
@@ -202,17 +220,17 @@ impl Replica {
         voter: Option<DiskId>,
         cx: &mut Context,
     ) -> bool {
-        if message.msg_type == MessageType::MsgAppend && message.term >= self.raft.raft.term {
+        if message.msg_type == MessageType::MsgAppend && message.term >= self.log.term() {
             let mut enrolments = message.entries.iter().filter_map(entry::decode_enrolment);
             return !enrolments.any(|(node, disk, at)| {
-                node == cx.me && disk != self.disk && self.leave_if_superseded(at, cx)
+                node == cx.me && disk != self.log.disk && self.leave_if_superseded(at, cx)
             });
         }
         let from = NodeId(message.from as u32);
         let is_void = !message.reject
-            && voter.is_some_and(|it| !self.logged_disks().upcoming.counts(from, it));
+            && voter.is_some_and(|it| !logged_disks(&self.log).upcoming.counts(from, it));
         if is_void {
-            self.send(from, Message::Superseded(self.log_end()), cx);
+            self.links.send(from, Message::Superseded(self.log.end()), cx);
         }
         !is_void
     }
@@ -222,10 +240,10 @@ impl Replica {
     /// the enrolment was still on its way, or if the peers were on the wrong disks too.
     pub(crate) fn leave_if_superseded(&mut self, at: LogEnd, cx: &mut Context) -> bool {
         let is_superseded =
-            matches!(self.rejoin.standing.disk, DiskStanding::Enrolled(own) if own < at.index);
+            matches!(self.rejoin.disk, DiskStanding::Enrolled(own) if own < at.index);
         if is_superseded {
-            tracing::warn!(shard = %self.shard, "another disk has been enrolled for this node; polling again");
-            self.copier.drop_offer();
+            tracing::warn!(shard = %self.log.shard, "another disk has been enrolled for this node; polling again");
+            self.fetcher.drop_offer();
             self.begin_incarnation(Incarnation(cx.rng.random()), cx);
         }
         is_superseded

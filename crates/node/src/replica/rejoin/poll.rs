@@ -80,7 +80,7 @@ impl RejoinState {
     }
 
     /// Whether it has lost entries that may have been committed, and that no peer reported.
-    pub fn is_stranded(&self) -> bool {
+    pub fn has_unreported_loss(&self) -> bool {
         self.lost > Some(self.reported)
     }
 
@@ -93,7 +93,7 @@ impl RejoinState {
     }
 
     /// The peers that have not answered the open poll.
-    pub fn waiting_for(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
+    pub fn unanswered(&self, members: &Members, placement: &Placement) -> Vec<NodeId> {
         let mut peers = self.addressees(members, placement);
         peers.retain(|&peer| self.is_missing(peer));
         peers

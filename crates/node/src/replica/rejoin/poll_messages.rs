@@ -1,49 +1,109 @@
 //! Sending and answering the messages of a [poll](super::poll), and acting on its outcome.
 
 use raft::StateRole;
+use raft::eraftpb::{Message as RaftMessage, MessageType};
 use rand::RngExt;
-use tagline_log::NodeId;
+use tagline_log::{LogEnd, NodeId};
 
+use super::enrolment::DiskStanding;
+use super::forced_recovery::successors;
 use super::poll::RejoinState;
 use crate::context::Context;
 use crate::peer::message::{Incarnation, Message, RejoinReply};
 use crate::replica::Replica;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::rejoin::enrolment::logged_disks;
 
 const POLL_TICKS: u64 = 5;
 
-impl Replica {
-    pub(crate) fn tick_standing(&mut self, cx: &mut Context) {
-        self.rejoin.standing.handle_tick(self.log_end());
-        self.conclude_poll(cx);
-        if cx.ticks.is_multiple_of(POLL_TICKS) {
-            self.send_polls(cx);
-        }
-        if self.rejoin.standing.lost.take_if(|lost| self.applied >= *lost).is_some() {
-            cx.store.forget_loss(self.shard);
+impl RejoinState {
+    /// Whether its disk cannot be enrolled without an operator.
+    pub fn needs_enrolment_by_operator(&self) -> bool {
+        self.disk == DiskStanding::Stranded
+    }
+
+    /// Tells a candidate that its term is one that this replica sits out, so it tries a later one.
+    pub fn turn_away(&self, request: &RaftMessage, log: &mut ReplicatedLog) {
+        log.rise_to(self.abstain_through);
+        let (msg_type, term) = (MessageType::MsgRequestPreVoteResponse, log.term());
+        let (from, to) = (request.to, request.from);
+        let refusal = RaftMessage { msg_type, from, to, term, reject: true, ..Default::default() };
+        log.raft.raft.msgs.push(refusal);
+    }
+
+    /// Whether its log has every committed entry that it may ever have acknowledged.
+    pub fn is_sound(&self, log: &ReplicatedLog) -> bool {
+        self.is_cleared() && log.end() >= self.floor()
+    }
+
+    pub fn may_campaign(&self, log: &ReplicatedLog) -> bool {
+        let raft_log = &log.raft.raft.raft_log;
+        let is_synced = raft_log.persisted == raft_log.last_index();
+        log.raft.raft.promotable() && is_synced && self.is_sound(log)
+    }
+
+    pub fn forget_loss(&mut self, log: &ReplicatedLog, cx: &mut Context) {
+        if self.lost.take().is_some() {
+            cx.store.forget_loss(log.shard);
         }
     }
 
-    pub(crate) fn send_polls(&self, cx: &mut Context) {
-        let (round, least_term) =
-            (self.rejoin.standing.poll().round, self.rejoin.standing.poll().least_term);
-        let peers = self.rejoin.standing.addressees(&self.state.members, cx.placement(self.shard));
-        let peers = if peers.is_empty() { self.successors(cx) } else { peers };
-        for peer in peers.into_iter().chain(self.former_addressees(cx)) {
-            self.send(peer, Message::Poll { round, least_term, outline: self.outline() }, cx);
+    /// How far its log may have reached before it was damaged, until that is made up for.
+    pub fn lost(&self) -> Option<LogEnd> {
+        self.lost
+    }
+
+    /// Whether its node may have acknowledged entries that this disk lacks, through damage or because
+    /// another disk was in its place.
+    pub fn has_lost(&self) -> bool {
+        self.lost().is_some()
+            || matches!(self.disk, DiskStanding::Replacing | DiskStanding::Stranded)
+    }
+
+    /// Whether its disk is the one that counts for its node.
+    pub fn is_enrolled(&self) -> bool {
+        matches!(self.disk, DiskStanding::Enrolled(_))
+    }
+
+    pub(crate) fn send_polls(&self, log: &ReplicatedLog, links: &PeerLinks, cx: &mut Context) {
+        let (round, least_term) = (self.poll().round, self.poll().least_term);
+        let peers = self.addressees(&log.state.members, cx.placement(log.shard));
+        let peers = if peers.is_empty() { successors(log, cx) } else { peers };
+        for peer in peers.into_iter().chain(self.former_addressees(log, cx)) {
+            links.send(peer, Message::Poll { round, least_term, outline: log.outline() }, cx);
         }
     }
 
     /// A stranded replica also polls the nodes that have left, since a recovery may have gone on from one of
     /// them. Only a leader's answer counts.
-    pub(crate) fn former_addressees(&self, cx: &Context) -> Vec<NodeId> {
-        let (standing, placement) = (&self.rejoin.standing, cx.placement(self.shard));
-        if !standing.is_polling() || standing.disk != super::enrolment::DiskStanding::Stranded {
+    pub(crate) fn former_addressees(&self, log: &ReplicatedLog, cx: &Context) -> Vec<NodeId> {
+        let (standing, placement) = (&self, cx.placement(log.shard));
+        if !standing.is_polling() || standing.disk != DiskStanding::Stranded {
             return Vec::new();
         }
-        let asked = standing.addressees(&self.state.members, placement);
+        let asked = standing.addressees(&log.state.members, placement);
         let is_new =
             |it: &NodeId| *it != cx.me && cx.topology.nodes.contains_key(it) && !asked.contains(it);
         placement.former.iter().copied().filter(is_new).collect()
+    }
+
+    /// Whether its loss is one that no peer can make up for.
+    pub(crate) fn is_stranded(&self, log: &ReplicatedLog) -> bool {
+        self.has_unreported_loss() && log.leader().is_none()
+    }
+}
+
+impl Replica {
+    pub(crate) fn tick_standing(&mut self, cx: &mut Context) {
+        self.rejoin.handle_tick(self.log.end());
+        self.conclude_poll(cx);
+        if cx.ticks.is_multiple_of(POLL_TICKS) {
+            self.rejoin.send_polls(&self.log, &self.links, cx);
+        }
+        if self.rejoin.lost.take_if(|lost| self.log.applied >= *lost).is_some() {
+            cx.store.forget_loss(self.log.shard);
+        }
     }
 
     pub(crate) fn answer_poll(
@@ -53,21 +113,22 @@ impl Replica {
         least_term: u64,
         cx: &mut Context,
     ) {
-        self.rise_to(least_term);
-        let (term, is_leader) = (self.raft.raft.term, self.raft.raft.state == StateRole::Leader);
+        self.log.rise_to(least_term);
+        let (term, is_leader) = (self.log.term(), self.log.raft.raft.state == StateRole::Leader);
         // A promise to have left a term counts only from the disk. The poll will come again.
-        if self.ballot.0.term >= least_term
-            && (least_term == 0 || self.ballot.1 <= cx.store.synced())
+        if self.log.ballot.0.term >= least_term
+            && (least_term == 0 || self.log.ballot.1 <= cx.store.synced())
         {
-            let members = self.state.members.clone();
+            let members = self.log.state.members.clone();
             // A log that cannot campaign must not be one that candidates have to match. Whatever
             // has committed of it is on enough of the voters.
-            let can_campaign = self.raft.raft.promotable() && !self.has_diverged();
-            let end = if can_campaign { self.log_end() } else { self.applied };
-            let is_sound = self.is_sound();
-            let has_lost = self.rejoin.standing.lost.is_some();
+            let can_campaign = self.log.raft.raft.promotable() && !self.log.has_diverged();
+            let end = if can_campaign { self.log.end() } else { self.log.applied };
+            let is_sound = self.rejoin.is_sound(&self.log);
+            let has_lost = self.rejoin.lost.is_some();
             let topology_version = cx.topology.version;
-            let stop = self.stop_record_for(to, cx.me);
+            let stop =
+                self.witness.stop_record_for(to, cx.me, &self.log, &self.links, &self.rejoin);
             let report = RejoinReply {
                 term,
                 is_leader,
@@ -77,76 +138,61 @@ impl Replica {
                 members,
                 topology_version,
                 stop,
-                outline: self.outline(),
-                upcoming_voters: self.upcoming_voters(),
-                disk: self.disk,
-                disks: self.logged_disks(),
+                outline: self.log.outline(),
+                upcoming_voters: self.log.upcoming_voters(),
+                disk: self.log.disk,
+                disks: logged_disks(&self.log),
             };
-            self.send(to, Message::Report { round, report: report.into() }, cx);
+            self.links.send(to, Message::Report { round, report: report.into() }, cx);
         }
     }
 
     pub(crate) fn conclude_poll(&mut self, cx: &mut Context) {
-        if !self.rejoin.standing.is_polling()
-            || !self.judge_disks(cx.me)
-            || self.may_have_left(cx)
-            || self.is_kept_out_by_recovery(cx)
+        if !self.rejoin.is_polling()
+            || !self.rejoin.judge_disks(cx.me, &self.log)
+            || self.rejoin.may_have_left(&self.log, &self.links, &self.recovery, cx)
+            || self.recovery.is_kept_out_by_recovery(&self.log, &self.rejoin, cx)
         {
             return;
         }
-        let (placement, upcoming) = (cx.placement(self.shard), self.upcoming_voters());
-        let (own, members) = (self.log_end(), &self.state.members);
-        let concluded = match self.rejoin.recovery.is_first(self.rejoin.incarnation)
-            && !self.rejoin.standing.is_cleared()
-        {
-            true => Some(self.rejoin.standing.conclude_after_recovery()),
-            false => self.rejoin.standing.conclude(own, members, &upcoming, placement),
-        };
+        let (placement, upcoming) = (cx.placement(self.log.shard), self.log.upcoming_voters());
+        let (own, members) = (self.log.end(), &self.log.state.members);
+        let concluded =
+            match self.recovery.is_first(self.links.incarnation()) && !self.rejoin.is_cleared() {
+                true => Some(self.rejoin.conclude_after_recovery()),
+                false => self.rejoin.conclude(own, members, &upcoming, placement),
+            };
         let Some(term) = concluded else { return };
-        tracing::info!(shard = %self.shard, term, "peers have answered; taking part again");
-        self.rise_to(term);
-        self.rejoin.standing.abstain_through =
-            self.rejoin.standing.abstain_through.max(self.raft.raft.term);
-        self.campaign_soon_if_preferred(cx);
+        tracing::info!(shard = %self.log.shard, term, "peers have answered; taking part again");
+        self.log.rise_to(term);
+        self.rejoin.abstain_through = self.rejoin.abstain_through.max(self.log.term());
+        self.elections.campaign_soon_if_preferred(&mut self.log, cx);
     }
 
     /// Leaves Raft and returns in a new incarnation, since another process may have acted in its name.
     pub fn poll_afresh(&mut self, cx: &mut Context) {
-        self.rejoin.standing.is_first_incarnation = false;
+        self.rejoin.is_first_incarnation = false;
         // A recovery may have left it no peer that could answer, and the lost nodes name its old processes.
-        let is_lone_survivor = self.rejoin.recovery.is_first(self.rejoin.incarnation)
-            && self.state.members.voters == [cx.me];
-        if self.peers(cx).is_empty() || is_lone_survivor {
+        let is_lone_survivor = self.recovery.is_first(self.links.incarnation())
+            && self.log.state.members.voters == [cx.me];
+        if self.log.peers(cx).is_empty() || is_lone_survivor {
             return;
         }
         // A witness shows its record to one incarnation only, so one that is still polling goes on.
-        if !self.rejoin.standing.is_cleared() && self.rejoin.continuity.stopping.is_none() {
-            return self.rejoin.standing.forget_reports();
+        if !self.rejoin.is_cleared() && !self.clean_stop.is_stopping() {
+            return self.rejoin.forget_reports();
         }
-        tracing::info!(shard = %self.shard, "peers name another process of this node; polling again");
+        tracing::info!(shard = %self.log.shard, "peers name another process of this node; polling again");
         self.begin_incarnation(Incarnation(cx.rng.random()), cx);
     }
 
     pub(crate) fn begin_incarnation(&mut self, incarnation: Incarnation, cx: &mut Context) {
-        self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
-        (self.rejoin.incarnation, self.rejoin.continuity.stopping) = (incarnation, None);
-        self.rejoin.standing = RejoinState::new(cx.me, self.lost());
-        self.rejoin.continuity.witness.forget_stops();
-        self.wake();
-        self.send_polls(cx);
-    }
-
-    /// The peers whose answer it needs, to take part again or to stop.
-    pub(crate) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
-        match &self.rejoin.continuity.stopping {
-            Some(stopping) => stopping.waiting_for().into_iter().collect(),
-            None if self.rejoin.continuity.stop_deferred_until.is_some() => self.peers(cx),
-            None => self.rejoin.standing.waiting_for(&self.state.members, cx.placement(self.shard)),
-        }
-    }
-
-    /// Whether its loss is one that no peer can make up for.
-    pub(crate) fn is_stranded(&self) -> bool {
-        self.rejoin.standing.is_stranded() && self.leader().is_none()
+        self.log.raft.raft.become_follower(self.log.term(), raft::INVALID_ID);
+        self.links.reincarnate(incarnation);
+        self.clean_stop.cancel();
+        self.rejoin = RejoinState::new(cx.me, self.rejoin.lost());
+        self.witness.forget_stops();
+        self.elections.wake(&mut self.log);
+        self.rejoin.send_polls(&self.log, &self.links, cx);
     }
 }

@@ -17,14 +17,17 @@ use tagline_log::{NodeId, Slice, SliceRange, Stamp, Tag};
 use tagline_store::WriteSeq;
 
 use self::batch::Batch;
-use super::catch_up::PageRequests;
+use super::catch_up::{PageRequests, is_intact};
 use crate::catch_up_throttle::CatchUpThrottle;
 use crate::context::Context;
 use crate::peer::message::{CopiedPage, Incarnation, Message};
 use crate::replica::Replica;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::read::check_neighbours;
+use crate::replica::repair::catch_up::ReplicaFetcher;
 
 /// The first format in which a shard's replicas follow before they copy.
-pub(super) const FORMAT: u32 = 22;
+pub(crate) const FORMAT: u32 = 22;
 /// A page is between the usual size divided by the first of these, and multiplied by the second.
 const PAGE_DIVISOR: usize = 64;
 const PAGE_FACTOR: usize = 8;
@@ -138,88 +141,169 @@ impl Backfill {
         gaps.iter().for_each(|gap| _ = self.waiting.remove(gap));
         self.batches.push_front(Batch::new(gaps));
     }
-}
-
-impl Replica {
-    /// Whether it follows its leader, and has yet to copy older slices or to make that durable.
-    pub(crate) fn is_backfilling(&self) -> bool {
-        self.has_deferred_copy() && self.state.format >= FORMAT
-    }
-
-    /// A leader's readers may have nowhere else to go.
-    pub(super) fn is_backfill_paced(&self, cx: &Context) -> bool {
-        self.is_backfilling()
-            && self.leadership.is_none()
-            && self.backfill.unpaced_bytes == 0
-            && cx.ticks >= self.backfill.hurries_until_tick
-            && self.leaderless_ticks() < LEADERLESS_TICKS
-    }
-
-    /// A learner takes no entries while it has no room for the rest of its copy, as its node must go on serving producers.
-    pub(crate) fn is_newcomer_out_of_room(&self, cx: &Context) -> bool {
-        self.is_backfilling()
-            && !self.state.members.voters.contains(&cx.me)
-            && self.is_copy_out_of_room(cx)
-    }
 
     /// Notes what the snapshot on offer retains and this disk lacks.
-    pub(super) fn begin_backfill(
+    pub(super) fn begin(
         &mut self,
         gaps: Vec<SliceRange>,
         unpaced_bytes: usize,
+        log: &mut ReplicatedLog,
         cx: &mut Context,
     ) {
-        tracing::info!(shard = %self.shard, tags = gaps.len(), "following the leader, and copying old records meanwhile");
-        self.ballot.0.has_deferred_copy = true;
-        cx.store.note_uncopied(self.shard, self.ballot.0, &gaps);
-        let backfill = &mut self.backfill;
-        backfill.unpaced_bytes = unpaced_bytes;
-        backfill.waiting.extend(gaps);
-        backfill.may_have_unclaimed = true;
+        tracing::info!(shard = %log.shard, tags = gaps.len(), "following the leader, and copying old records meanwhile");
+        log.ballot.0.has_deferred_copy = true;
+        cx.store.note_uncopied(log.shard, log.ballot.0, &gaps);
+        self.unpaced_bytes = unpaced_bytes;
+        self.waiting.extend(gaps);
+        self.may_have_unclaimed = true;
     }
 
     /// Takes up the gaps that an earlier incarnation left. Any damage among them is filled in the same way.
-    pub(crate) fn resume_backfill(&mut self, cx: &mut Context) {
-        cx.store.forget_unclaimed_gaps(self.shard, |tag| self.state.tags.last_stamp(tag));
-        if self.is_backfilling() {
-            for gap in cx.store.take_damage_reports(self.shard) {
-                if !self.backfill.waiting.insert(gap) {
-                    self.handle_damage(gap.tag, gap.after, gap.through);
+    pub(crate) fn resume(
+        &mut self,
+        log: &ReplicatedLog,
+        fetcher: &mut ReplicaFetcher,
+        cx: &mut Context,
+    ) {
+        cx.store.forget_unclaimed_gaps(log.shard, |tag| log.state.tags.last_stamp(tag));
+        if log.is_backfilling() {
+            for gap in cx.store.take_damage_reports(log.shard) {
+                if !self.waiting.insert(gap) {
+                    fetcher.handle_damage(gap.tag, gap.after, gap.through, log);
                 }
             }
         }
     }
 
     /// Must be called while no snapshot is on offer.
-    pub(super) fn drop_unclaimed_backfill(&mut self, cx: &mut Context) {
-        if std::mem::take(&mut self.backfill.may_have_unclaimed) {
-            let claimed = |tag| self.state.tags.last_stamp(tag);
-            for gap in cx.store.forget_unclaimed_gaps(self.shard, claimed) {
+    pub(super) fn drop_unclaimed(&mut self, log: &ReplicatedLog, cx: &mut Context) {
+        if std::mem::take(&mut self.may_have_unclaimed) {
+            let claimed = |tag| log.state.tags.last_stamp(tag);
+            for gap in cx.store.forget_unclaimed_gaps(log.shard, claimed) {
                 let is_same = |it: &SliceRange| (it.tag, it.through) == (gap.tag, gap.through);
-                let found = self.backfill.waiting.range(..=gap).next_back().copied();
-                found.filter(is_same).inspect(|it| _ = self.backfill.waiting.remove(it));
+                let found = self.waiting.range(..=gap).next_back().copied();
+                found.filter(is_same).inspect(|it| _ = self.waiting.remove(it));
             }
         }
     }
 
-    pub(crate) fn tick_backfill(&mut self, cx: &mut Context) {
-        self.backfill.is_pausing = false;
-        if !self.backfill.requests.handle_tick().is_empty() {
-            self.backfill.fail(false, &mut cx.copy_pacer);
+    pub(crate) fn handle_tick(
+        &mut self,
+        log: &ReplicatedLog,
+        fetcher: &ReplicaFetcher,
+        cx: &mut Context,
+    ) {
+        self.is_pausing = false;
+        if !self.requests.handle_tick().is_empty() {
+            self.fail(false, &mut cx.catch_up_throttle);
         }
-        if !self.copier.is_catching_up() {
-            self.drop_unclaimed_backfill(cx);
+        if !fetcher.is_catching_up() {
+            self.drop_unclaimed(log, cx);
         }
-        let backfill = &mut self.backfill;
-        if !backfill.is_empty() && cx.store.is_whole(self.shard) {
+        if !self.is_empty() && cx.store.is_whole(log.shard) {
             // Trims have taken the rest.
-            backfill.end_request(&mut cx.copy_pacer);
-            (backfill.waiting, backfill.batches) = Default::default();
-        } else if let Some(batch) = backfill.batches.front_mut()
+            self.end_request(&mut cx.catch_up_throttle);
+            (self.waiting, self.batches) = Default::default();
+        } else if let Some(batch) = self.batches.front_mut()
             && cx.ticks.is_multiple_of(NOTE_TICKS)
         {
-            batch.note_progress(self.shard, &self.state, &mut cx.store);
+            batch.note_progress(log.shard, &log.state, &mut cx.store);
         }
+    }
+
+    /// Puts the batch to copy next in front, and gives its tags, each with the stamp to go on after.
+    fn next_tags(
+        &mut self,
+        peers: &[NodeId],
+        log: &ReplicatedLog,
+        fetcher: &mut ReplicaFetcher,
+        cx: &mut Context,
+    ) -> Option<Vec<(Tag, Stamp)>> {
+        loop {
+            // A batch that was split for its failures waits behind everything else.
+            if self.batches.front().is_none_or(Batch::is_put_off) && !self.waiting.is_empty() {
+                self.begin_batch();
+            }
+            let mut batch = self.batches.pop_front()?;
+            let tags = batch.rest(log.shard, &log.state, &cx.store);
+            let lacking = peers.iter().filter(|peer| batch.failures.get(peer) == Some(&true));
+            let is_stuck = peers.iter().all(|peer| batch.failures.contains_key(peer));
+            let (lacking, is_one_tag) = (lacking.count(), tags.len() == 1);
+            if tags.is_empty() {
+                batch.note_progress(log.shard, &log.state, &mut cx.store);
+                self.batch_len = batch.next_len(self.batch_len);
+                if self.is_empty() {
+                    tracing::info!(shard = %log.shard, "the old records have been copied");
+                    cx.store.request_cut();
+                }
+            } else if lacking == peers.len() || is_stuck && lacking > 0 && is_one_tag {
+                batch.note_progress(log.shard, &log.state, &mut cx.store);
+                batch
+                    .gaps()
+                    .iter()
+                    .for_each(|it| fetcher.handle_damage(it.tag, it.after, it.through, log));
+            } else if is_stuck && lacking > 0 {
+                // Each peer may lack another of its tags.
+                batch.note_progress(log.shard, &log.state, &mut cx.store);
+                self.batches.extend(batch.halves(true));
+            } else if batch.is_too_long() {
+                batch.note_progress(log.shard, &log.state, &mut cx.store);
+                self.batch_len = (batch.gaps().len() / 2).max(batch::LEAST_LEN);
+                batch.halves(false).rev().for_each(|half| self.batches.push_front(half));
+            } else {
+                self.batches.push_front(batch);
+                return Some(tags);
+            }
+        }
+    }
+
+    /// A peer wants a tag's slices after `after` for a repair. If they are lacking here too, that peer can
+    /// prove them lost only by the word of a repair, which has searched this store.
+    pub(crate) fn repair_instead(
+        &mut self,
+        tag: Tag,
+        after: Stamp,
+        log: &ReplicatedLog,
+        fetcher: &mut ReplicaFetcher,
+        cx: &mut Context,
+    ) {
+        if self.may_have_unclaimed {
+            return;
+        }
+        let covers = |gap: &SliceRange| gap.tag == tag && (gap.after..gap.through).contains(&after);
+        if let Some(at) = self.batches.iter().position(|it| it.gaps().iter().any(covers)) {
+            self.end_request(&mut cx.catch_up_throttle);
+            let mut batch = self.batches.remove(at).expect("it was there just now");
+            batch.note_progress(log.shard, &log.state, &mut cx.store);
+            for &gap in batch.gaps() {
+                if !self.waiting.insert(gap) {
+                    fetcher.handle_damage(gap.tag, gap.after, gap.through, log);
+                }
+            }
+        }
+        let bound = |stamp| SliceRange { tag, after: stamp, through: stamp };
+        let own = bound(Stamp::ZERO)..=bound(Stamp::MAX);
+        for gap in Vec::from_iter(self.waiting.extract_if(own, covers)) {
+            fetcher.handle_damage(gap.tag, gap.after, gap.through, log);
+        }
+    }
+}
+
+impl Replica {
+    /// A leader's readers may have nowhere else to go.
+    pub(super) fn is_backfill_paced(&self, cx: &Context) -> bool {
+        self.log.is_backfilling()
+            && self.leadership.is_none()
+            && self.backfill.unpaced_bytes == 0
+            && cx.ticks >= self.backfill.hurries_until_tick
+            && self.elections.leaderless_ticks() < LEADERLESS_TICKS
+    }
+
+    /// A learner takes no entries while it has no room for the rest of its copy, as its node must go on serving producers.
+    pub(crate) fn is_newcomer_out_of_room(&self, cx: &Context) -> bool {
+        self.log.is_backfilling()
+            && !self.log.state.members.voters.contains(&cx.me)
+            && self.is_copy_out_of_room(cx)
     }
 
     pub(crate) fn ask_for_backfill_page(&mut self, cx: &mut Context) {
@@ -229,129 +313,82 @@ impl Replica {
             || backfill.is_pausing
             || backfill.may_have_unclaimed
             || backfill.imported[0] > cx.store.synced()
-            || self.copier.is_catching_up()
-            || self.has_diverged()
-            || self.is_backfill_paced(cx) && !cx.copy_pacer.may_ask_at(cx.wall_ns())
+            || self.fetcher.is_catching_up()
+            || self.log.has_diverged()
+            || self.is_backfill_paced(cx) && !cx.catch_up_throttle.may_ask_at(cx.wall_ns())
             || self.is_copy_out_of_room(cx)
         {
             return;
         }
         // Other newcomers have little, and the leader is best left to its writers.
-        let mut peers = self.possible_holders(cx);
-        let voters = &self.state.members.voters;
-        let is_leaving = |peer| !cx.wanted(self.shard).contains(&peer);
-        peers.sort_by_key(|&it| (!voters.contains(&it), is_leaving(it), Some(it) == self.leader()));
-        let Some(tags) = self.next_backfill_tags(&peers, cx) else { return };
+        let mut peers = self.log.possible_holders(cx);
+        let voters = &self.log.state.members.voters;
+        let is_leaving = |peer| !cx.wanted(self.log.shard).contains(&peer);
+        peers.sort_by_key(|&it| {
+            (!voters.contains(&it), is_leaving(it), Some(it) == self.log.leader())
+        });
+        let Some(tags) = self.backfill.next_tags(&peers, &self.log, &mut self.fetcher, cx) else {
+            return;
+        };
 
         let (usual, is_paced) = (cx.tuning.page_bytes, self.is_backfill_paced(cx));
-        let allowed_bytes = is_paced
-            .then(|| cx.copy_pacer.allow_page(usual.div_ceil(PAGE_DIVISOR), usual * PAGE_FACTOR));
+        let allowed_bytes = is_paced.then(|| {
+            cx.catch_up_throttle.allow_page(usual.div_ceil(PAGE_DIVISOR), usual * PAGE_FACTOR)
+        });
         let page_bytes = Some(allowed_bytes.unwrap_or(usual) as u32);
-        let (id, past) = (self.backfill.requests.next_id(), self.rejoin.past());
+        let (id, past) = (self.backfill.requests.next_id(), self.history.past());
         let (peer, through) =
             (peers[self.backfill.turn % peers.len()], self.backfill.batches[0].through());
-        self.send(peer, Message::Copy { id, tags, through, past, doublings: 0, page_bytes }, cx);
+        self.links.send(
+            peer,
+            Message::Copy { id, tags, through, past, doublings: 0, page_bytes },
+            cx,
+        );
         self.backfill.requests.begin(peer, cx);
         self.backfill.request = Some(Request { id, allowed_bytes });
     }
 
-    /// Puts the batch to copy next in front, and gives its tags, each with the stamp to go on after.
-    fn next_backfill_tags(
-        &mut self,
-        peers: &[NodeId],
-        cx: &mut Context,
-    ) -> Option<Vec<(Tag, Stamp)>> {
-        loop {
-            let backfill = &mut self.backfill;
-            // A batch that was split for its failures waits behind everything else.
-            if backfill.batches.front().is_none_or(Batch::is_put_off)
-                && !backfill.waiting.is_empty()
-            {
-                backfill.begin_batch();
-            }
-            let mut batch = backfill.batches.pop_front()?;
-            let tags = batch.rest(self.shard, &self.state, &cx.store);
-            let lacking = peers.iter().filter(|peer| batch.failures.get(peer) == Some(&true));
-            let is_stuck = peers.iter().all(|peer| batch.failures.contains_key(peer));
-            let (lacking, is_one_tag) = (lacking.count(), tags.len() == 1);
-            if tags.is_empty() {
-                batch.note_progress(self.shard, &self.state, &mut cx.store);
-                backfill.batch_len = batch.next_len(backfill.batch_len);
-                if backfill.is_empty() {
-                    tracing::info!(shard = %self.shard, "the old records have been copied");
-                    cx.store.request_cut();
-                }
-            } else if lacking == peers.len() || is_stuck && lacking > 0 && is_one_tag {
-                batch.note_progress(self.shard, &self.state, &mut cx.store);
-                batch.gaps().iter().for_each(|it| self.handle_damage(it.tag, it.after, it.through));
-            } else if is_stuck && lacking > 0 {
-                // Each peer may lack another of its tags.
-                batch.note_progress(self.shard, &self.state, &mut cx.store);
-                backfill.batches.extend(batch.halves(true));
-            } else if batch.is_too_long() {
-                batch.note_progress(self.shard, &self.state, &mut cx.store);
-                backfill.batch_len = (batch.gaps().len() / 2).max(batch::LEAST_LEN);
-                batch.halves(false).rev().for_each(|half| backfill.batches.push_front(half));
-            } else {
-                backfill.batches.push_front(batch);
-                return Some(tags);
-            }
-        }
-    }
-
     pub(crate) fn handle_backfill_page(&mut self, page: Option<CopiedPage>, cx: &mut Context) {
-        let Some(mut page) = page.filter(|page| self.is_intact(page)) else {
-            return self.backfill.fail(false, &mut cx.copy_pacer);
+        let Some(mut page) = page.filter(|page| is_intact(page, &self.log)) else {
+            return self.backfill.fail(false, &mut cx.catch_up_throttle);
         };
         let backfill = &mut self.backfill;
         let is_paced = backfill.request.as_ref().is_some_and(|it| it.allowed_bytes.is_some());
-        backfill.end_request(&mut cx.copy_pacer);
+        backfill.end_request(&mut cx.catch_up_throttle);
         backfill.requests.note_page();
         let bytes: usize = page.slices.iter().map(Slice::weight).sum();
         backfill.unpaced_bytes = backfill.unpaced_bytes.saturating_sub(bytes);
-        cx.copy_pacer.note_page(cx.ticks, if is_paced { bytes } else { 0 }, 0, page.is_strained);
+        cx.catch_up_throttle.note_page(
+            cx.ticks,
+            if is_paced { bytes } else { 0 },
+            0,
+            page.is_strained,
+        );
         // Every shard of the node may have asked for a page while there was room for one.
         let sizes = page.slices.iter().rev().skip(1).map(|slice| slice.data.len());
         let excess_bytes = sizes.sum::<usize>().saturating_sub(cx.tuning.page_bytes);
-        if !self.has_room_to_catch_up(excess_bytes as u64, cx) {
-            return cx.copy_pacer.start_again();
+        if !self.disk_admission.has_room_to_catch_up(
+            excess_bytes as u64,
+            &self.log,
+            &self.fetcher,
+            &self.backfill,
+            cx,
+        ) {
+            return cx.catch_up_throttle.start_again();
         }
-        self.remember_applied(cx);
-        self.expect_entry(page.applied, cx);
-        page.trims.into_iter().for_each(|(tag, through)| cx.store.trim(self.shard, tag, through));
+        self.history.remember_applied(&mut self.log, cx);
+        self.fetcher.expect_entry(page.applied, &mut self.log, cx);
+        page.trims
+            .into_iter()
+            .for_each(|(tag, through)| cx.store.trim(self.log.shard, tag, through));
         // The source has looked for holes within the page, and cannot see those between two.
         for (tag, last, next) in self.backfill.batches[0].take_page(&mut page.slices, page.through)
         {
-            if last.stamp > cx.store.trimmed(self.shard, tag) {
-                self.check_neighbours(tag, last, next, cx);
+            if last.stamp > cx.store.trimmed(self.log.shard, tag) {
+                check_neighbours(tag, last, next, &self.log, cx);
             }
         }
         cx.store.import(page.slices);
         self.backfill.imported = [self.backfill.imported[1], cx.store.written()];
-    }
-
-    /// A peer wants a tag's slices after `after` for a repair. If they are lacking here too, that peer can
-    /// prove them lost only by the word of a repair, which has searched this store.
-    pub(crate) fn repair_instead_of_backfill(&mut self, tag: Tag, after: Stamp, cx: &mut Context) {
-        let backfill = &mut self.backfill;
-        if backfill.may_have_unclaimed {
-            return;
-        }
-        let covers = |gap: &SliceRange| gap.tag == tag && (gap.after..gap.through).contains(&after);
-        if let Some(at) = backfill.batches.iter().position(|it| it.gaps().iter().any(covers)) {
-            backfill.end_request(&mut cx.copy_pacer);
-            let mut batch = backfill.batches.remove(at).expect("it was there just now");
-            batch.note_progress(self.shard, &self.state, &mut cx.store);
-            for &gap in batch.gaps() {
-                if !self.backfill.waiting.insert(gap) {
-                    self.handle_damage(gap.tag, gap.after, gap.through);
-                }
-            }
-        }
-        let bound = |stamp| SliceRange { tag, after: stamp, through: stamp };
-        let own = bound(Stamp::ZERO)..=bound(Stamp::MAX);
-        for gap in Vec::from_iter(self.backfill.waiting.extract_if(own, covers)) {
-            self.handle_damage(gap.tag, gap.after, gap.through);
-        }
     }
 }

@@ -26,6 +26,7 @@ use tagline_log::{LogEnd, NodeId, Slice, Stamp, StoredSnapshot, Tag};
 use tagline_store::WriteSeq;
 
 use self::follow_first::COPY_FIRST_PAUSE_TICKS;
+use self::follow_first::is_catalog;
 pub(super) use self::slow_links::PageRequests;
 use self::window::CopyWindow;
 pub(crate) use self::window::max_doublings;
@@ -33,6 +34,7 @@ use super::unrepairable::Search;
 use crate::context::Context;
 use crate::peer::message::{CopiedPage, Incarnation, Message};
 use crate::replica::Replica;
+use crate::replica::log::ReplicatedLog;
 use crate::replica::write::raft_log;
 
 /// How many tags one request names. Every page opens a block of each, so it names more than the
@@ -208,25 +210,33 @@ impl ReplicaFetcher {
         self.requests.end_all();
         self.wants.retain(|want| want.damaged_after.is_some());
     }
-}
 
-impl Replica {
-    pub fn handle_damage(&mut self, tag: Tag, after: Stamp, through: Stamp) {
-        tracing::warn!(shard = %self.shard, %tag, %after, %through, "slices are damaged; asking peers");
-        self.copier.wants.push_back(MissingRange::new(vec![(tag, after)], through, Some(after)));
+    pub fn handle_damage(&mut self, tag: Tag, after: Stamp, through: Stamp, log: &ReplicatedLog) {
+        tracing::warn!(shard = %log.shard, %tag, %after, %through, "slices are damaged; asking peers");
+        self.wants.push_back(MissingRange::new(vec![(tag, after)], through, Some(after)));
     }
 
     /// Ends the repair of a range that the store can read after all. Trims may have raised its start.
     pub fn handle_readable(&mut self, tag: Tag, after: Stamp, through: Stamp) {
-        let wants = self.copier.wants.iter().enumerate();
+        let wants = self.wants.iter().enumerate();
         let repairs = wants.filter_map(|(at, it)| Some((it.damaged_after?, at, it)));
         let same =
             repairs.filter(|it| it.0 <= after && (it.2.tags[0].0, it.2.through) == (tag, through));
         if let Some((_, at)) = same.map(|(start, at, _)| (start, at)).max() {
-            self.copier.requests.end(self.copier.wants.remove(at).and_then(|want| want.request));
+            self.requests.end(self.wants.remove(at).and_then(|want| want.request));
         }
     }
+}
 
+pub(super) fn is_intact(page: &CopiedPage, log: &ReplicatedLog) -> bool {
+    let is_intact = page.checksum.is_none_or(|it| it == page.content_checksum());
+    if !is_intact {
+        tracing::error!(shard = %log.shard, "a copied page has changed on its way; some node's memory may be bad");
+    }
+    is_intact
+}
+
+impl Replica {
     pub(crate) fn handle_snapshot(
         &mut self,
         sender: NodeId,
@@ -240,18 +250,18 @@ impl Replica {
         // After a power cut, nobody may have applied as much as the last leader offered.
         let is_out_of_reach =
             |it: &PendingSnapshot| it.term < term && it.checkpoint.end > checkpoint.end;
-        if self.copier.offer.as_ref().is_some_and(is_out_of_reach) {
-            self.copier.drop_offer();
+        if self.fetcher.offer.as_ref().is_some_and(is_out_of_reach) {
+            self.fetcher.drop_offer();
         }
-        if let Some(offer) = &mut self.copier.offer {
+        if let Some(offer) = &mut self.fetcher.offer {
             // The state on offer is committed, so it is as good from a later leader.
             (offer.term, offer.sender) = (offer.term, offer.sender).max((term, sender));
             return;
         }
-        let Some(state) = ShardState::decode(&checkpoint.state, self.shard) else {
-            return tracing::error!(shard = %self.shard, %sender, "refusing a snapshot that cannot be decoded");
+        let Some(state) = ShardState::decode(&checkpoint.state, self.log.shard) else {
+            return tracing::error!(shard = %self.log.shard, %sender, "refusing a snapshot that cannot be decoded");
         };
-        if state.disks.of(cx.me).is_some_and(|disk| disk != self.disk)
+        if state.disks.of(cx.me).is_some_and(|disk| disk != self.log.disk)
             && self.leave_if_superseded(checkpoint.end, cx)
         {
             return;
@@ -260,29 +270,29 @@ impl Replica {
         if !self.may_adopt(&state, checkpoint.end, cx) {
             return;
         }
-        tracing::info!(shard = %self.shard, index = checkpoint.end.index, "catching up from a snapshot");
-        self.drop_unclaimed_backfill(cx);
+        tracing::info!(shard = %self.log.shard, index = checkpoint.end.index, "catching up from a snapshot");
+        self.backfill.drop_unclaimed(&self.log, cx);
         let mut lacking: Vec<_> = (state.tags.extents())
             .map(|(tag, trimmed, last)| {
-                (tag, trimmed.max(cx.store.accounted_through(self.shard, tag)), last)
+                (tag, trimmed.max(cx.store.accounted_through(self.log.shard, tag)), last)
             })
             .filter_map(|(tag, after, last)| (after < last).then_some((tag, after)))
             .collect();
         lacking.sort_unstable();
-        self.copier.window.note_snapshot(cx.ticks);
+        self.fetcher.window.note_snapshot(cx.ticks);
         let want_bytes = PAGES_PER_WANT * cx.tuning.page_bytes;
         let lacking_bytes =
-            |tag| state.tags.total_bytes(tag).saturating_sub(self.state.tags.total_bytes(tag));
+            |tag| state.tags.total_bytes(tag).saturating_sub(self.log.state.tags.total_bytes(tag));
         let most_bytes = lacking.iter().map(|it| lacking_bytes(it.0)).fold(0, u64::saturating_add);
-        let others = lacking.split_off(lacking.partition_point(|it| self.is_catalog(it.0)));
+        let others = lacking.split_off(lacking.partition_point(|it| is_catalog(it.0, &self.log)));
         let groups = [lacking, others].map(|tags| group(tags, lacking_bytes, want_bytes as u64));
         for tags in groups.into_iter().flatten() {
-            self.copier.wants.push_back(MissingRange::new(tags, state.last_stamp, None));
+            self.fetcher.wants.push_back(MissingRange::new(tags, state.last_stamp, None));
         }
-        self.copier.shard_bytes = state.counters.weight();
+        self.fetcher.shard_bytes = state.counters.weight();
         let is_voter = state.members.voters.contains(&cx.me);
-        self.copier.unpaced_bytes = if is_voter { 2 * cx.tuning.backlog_bytes } else { 0 };
-        self.copier.offer = Some(PendingSnapshot {
+        self.fetcher.unpaced_bytes = if is_voter { 2 * cx.tuning.backlog_bytes } else { 0 };
+        self.fetcher.offer = Some(PendingSnapshot {
             sender,
             term,
             committed: checkpoint.end,
@@ -296,13 +306,13 @@ impl Replica {
     }
 
     pub(crate) fn handle_copied(&mut self, id: u64, page: Option<CopiedPage>, cx: &mut Context) {
-        let Some(page) = page else { return self.copier.fail(id) };
-        if !self.is_intact(&page) {
-            return self.copier.fail(id);
+        let Some(page) = page else { return self.fetcher.fail(id) };
+        if !is_intact(&page, &self.log) {
+            return self.fetcher.fail(id);
         }
-        let Some((at, _)) = self.copier.finish(id) else { return };
-        self.copier.requests.note_page();
-        let is_repair = self.copier.wants[at].damaged_after.is_some();
+        let Some((at, _)) = self.fetcher.finish(id) else { return };
+        self.fetcher.requests.note_page();
+        let is_repair = self.fetcher.wants[at].damaged_after.is_some();
         // Every shard of the node may have asked for a page while there was room for one.
         if self.must_wait_for_room(is_repair, cx) {
             return;
@@ -310,73 +320,79 @@ impl Replica {
         // That room is for a page of the usual size, which ends with the slice that fills it.
         let sizes = page.slices.iter().rev().skip(1).map(|slice| slice.data.len());
         let excess_bytes = sizes.sum::<usize>().saturating_sub(cx.tuning.page_bytes);
-        if !is_repair && !self.has_room_to_catch_up(excess_bytes as u64, cx) {
-            self.copier.window = CopyWindow::default();
+        if !is_repair
+            && !self.disk_admission.has_room_to_catch_up(
+                excess_bytes as u64,
+                &self.log,
+                &self.fetcher,
+                &self.backfill,
+                cx,
+            )
+        {
+            self.fetcher.window = CopyWindow::default();
             return;
         }
         let is_backfilling = self.is_backfill_paced(cx);
-        let copier = &mut self.copier;
-        if let (Some(halted), Some(offer)) = (&mut self.halted, &copier.offer) {
-            let is_later = |slice: &Slice| slice.mark.stamp > self.state.last_stamp;
-            let has_skipped = offer.state.skipped.contains(&(self.applied.index + 1));
+        let fetcher = &mut self.fetcher;
+        if let (Some(halted), Some(offer)) = (&mut self.log.halted, &fetcher.offer) {
+            let is_later = |slice: &Slice| slice.mark.stamp > self.log.state.last_stamp;
+            let has_skipped = offer.state.skipped.contains(&(self.log.applied.index + 1));
             halted.has_imported |= !has_skipped && page.slices.iter().any(is_later);
         }
         let bytes: usize = page.slices.iter().map(Slice::weight).sum();
         if !is_repair {
-            let unpaced = bytes.min(copier.unpaced_bytes);
-            copier.unpaced_bytes -= unpaced;
-            let growth = page.shard_bytes.saturating_sub(copier.shard_bytes);
-            copier.shard_bytes += growth;
-            copier.window.note_page(cx.ticks, bytes, growth, &cx.tuning);
-            cx.copy_pacer.note_page(cx.ticks, bytes - unpaced, growth, page.is_strained);
+            let unpaced = bytes.min(fetcher.unpaced_bytes);
+            fetcher.unpaced_bytes -= unpaced;
+            let growth = page.shard_bytes.saturating_sub(fetcher.shard_bytes);
+            fetcher.shard_bytes += growth;
+            fetcher.window.note_page(cx.ticks, bytes, growth, &cx.tuning);
+            cx.catch_up_throttle.note_page(cx.ticks, bytes - unpaced, growth, page.is_strained);
         } else if is_backfilling {
-            cx.copy_pacer.note_page(cx.ticks, bytes, 0, page.is_strained);
+            cx.catch_up_throttle.note_page(cx.ticks, bytes, 0, page.is_strained);
         }
-        copier.offer.iter_mut().for_each(|it| it.committed = it.committed.max(page.applied.end));
-        let offered = copier.offer.as_ref().map(|it| it.state.lineage.name(it.checkpoint.end));
-        self.remember_applied(cx);
-        offered.into_iter().for_each(|entry| self.remember(entry, cx));
-        self.expect_entry(page.applied, cx);
+        fetcher.offer.iter_mut().for_each(|it| it.committed = it.committed.max(page.applied.end));
+        let offered = fetcher.offer.as_ref().map(|it| it.state.lineage.name(it.checkpoint.end));
+        self.history.remember_applied(&mut self.log, cx);
+        offered.into_iter().for_each(|entry| self.log.remember(entry, cx));
+        self.fetcher.expect_entry(page.applied, &mut self.log, cx);
         // If that entry never comes, only these trims show a recovery what was left out.
-        let copier = &mut self.copier;
+        let fetcher = &mut self.fetcher;
         for (tag, through) in page.trims {
             if is_repair {
-                cx.store.trim(self.shard, tag, through);
+                cx.store.trim(self.log.shard, tag, through);
             } else {
-                let deferred = copier.deferred_trims.entry(tag).or_default();
+                let deferred = fetcher.deferred_trims.entry(tag).or_default();
                 *deferred = through.max(*deferred);
             }
         }
         match is_repair {
-            true => cx.store.import_lacking(self.shard, page.slices),
+            true => cx.store.import_lacking(self.log.shard, page.slices),
             false => cx.store.import(page.slices),
         }
-        copier.imported.push_back((cx.store.written(), bytes));
+        fetcher.imported.push_back((cx.store.written(), bytes));
 
-        let want = &mut copier.wants[at];
+        let want = &mut fetcher.wants[at];
         want.lacked_by.clear();
         want.tags.iter_mut().for_each(|(_, after)| *after = page.through.max(*after));
         if page.through >= want.through
-            && let Some(done) = copier.wants.remove(at)
+            && let Some(done) = fetcher.wants.remove(at)
             && let Some(after) = done.damaged_after
         {
-            cx.store.mended(self.shard, done.tags[0].0, after, done.through);
+            cx.store.mended(self.log.shard, done.tags[0].0, after, done.through);
         }
         self.follow_first_if_due(cx);
     }
 
-    pub(super) fn is_intact(&self, page: &CopiedPage) -> bool {
-        let is_intact = page.checksum.is_none_or(|it| it == page.content_checksum());
-        if !is_intact {
-            tracing::error!(shard = %self.shard, "a copied page has changed on its way; some node's memory may be bad");
-        }
-        is_intact
-    }
-
     /// Whether there are slices to copy for which the disk has no room.
     pub(crate) fn is_copy_out_of_room(&self, cx: &Context) -> bool {
-        (self.copier.is_catching_up() || !self.backfill.is_empty())
-            && !self.has_room_to_catch_up(0, cx)
+        (self.fetcher.is_catching_up() || !self.backfill.is_empty())
+            && !self.disk_admission.has_room_to_catch_up(
+                0,
+                &self.log,
+                &self.fetcher,
+                &self.backfill,
+                cx,
+            )
     }
 
     /// Asks for as many pages as are wanted, and as the window allows.
@@ -386,48 +402,50 @@ impl Replica {
     }
 
     fn ask_for_page(&mut self, cx: &mut Context) -> Option<()> {
-        let at = self.copier.next_want().filter(|_| !self.copier.is_pausing)?;
-        self.copier.imported.retain(|&(mark, _)| mark > cx.store.synced());
-        let (copier, is_repair) = (&self.copier, self.copier.wants[at].damaged_after.is_some());
+        let at = self.fetcher.next_want().filter(|_| !self.fetcher.is_pausing)?;
+        self.fetcher.imported.retain(|&(mark, _)| mark > cx.store.synced());
+        let (fetcher, is_repair) = (&self.fetcher, self.fetcher.wants[at].damaged_after.is_some());
         // Damage is small, and readers may be waiting for it to be repaired.
         let is_paced = match is_repair {
             true => self.is_backfill_paced(cx),
-            false => copier.unpaced_bytes == 0 && !self.is_catalog(copier.wants[at].tags[0].0),
+            false => {
+                fetcher.unpaced_bytes == 0 && !is_catalog(fetcher.wants[at].tags[0].0, &self.log)
+            }
         };
-        let is_throttled = is_paced && !cx.copy_pacer.may_ask();
-        let is_disk_behind = copier.imported.len() >= 2 * copier.window.pages()
-            || copier.imported.iter().skip(1).map(|it| it.1).sum::<usize>()
-                >= copier.window.bytes(&cx.tuning);
+        let is_throttled = is_paced && !cx.catch_up_throttle.may_ask();
+        let is_disk_behind = fetcher.imported.len() >= 2 * fetcher.window.pages()
+            || fetcher.imported.iter().skip(1).map(|it| it.1).sum::<usize>()
+                >= fetcher.window.bytes(&cx.tuning);
         if is_throttled || is_disk_behind || self.must_wait_for_room(is_repair, cx) {
             return None;
         }
         // Followers first, to leave the leader to its writers.
-        let mut peers = if is_repair { self.possible_holders(cx) } else { self.peers(cx) };
-        peers.extend(copier.offer.as_ref().map(|offer| offer.sender));
-        peers.sort_unstable_by_key(|&peer| (Some(peer) == self.leader(), peer));
+        let mut peers = if is_repair { self.log.possible_holders(cx) } else { self.log.peers(cx) };
+        peers.extend(fetcher.offer.as_ref().map(|offer| offer.sender));
+        peers.sort_unstable_by_key(|&peer| (Some(peer) == self.log.leader(), peer));
         peers.dedup();
-        let peer = peers[copier.turn.checked_rem(peers.len())?];
+        let peer = peers[fetcher.turn.checked_rem(peers.len())?];
 
-        self.copier.split_want(at);
-        let ReplicaFetcher { window, wants, .. } = &self.copier;
+        self.fetcher.split_want(at);
+        let ReplicaFetcher { window, wants, .. } = &self.fetcher;
         let doublings = if is_repair { 0 } else { window.page_doublings(wants.len()) };
-        let (id, want) = (self.copier.requests.next_id(), &mut self.copier.wants[at]);
+        let (id, want) = (self.fetcher.requests.next_id(), &mut self.fetcher.wants[at]);
         want.request = Some(id);
         let (tags, through) = (want.tags.clone(), want.through);
-        self.send(
+        self.links.send(
             peer,
             Message::Copy {
                 id,
                 tags,
                 through,
-                past: self.rejoin.past(),
+                past: self.history.past(),
                 doublings,
                 page_bytes: None,
             },
             cx,
         );
-        self.copier.requests.begin(peer, cx);
-        self.copier.source = Some(peer);
+        self.fetcher.requests.begin(peer, cx);
+        self.fetcher.source = Some(peer);
         Some(())
     }
 
@@ -435,19 +453,20 @@ impl Replica {
     /// The store keeps its writes in order, so they are durable before the snapshot is.
     pub(crate) fn accept_offer(&mut self, cx: &mut Context) {
         let Some(PendingSnapshot { sender, term, checkpoint, state, noting_cut, .. }) =
-            &self.copier.offer
+            &self.fetcher.offer
         else {
             return;
         };
-        let (log, end) = (&self.raft.raft.raft_log, checkpoint.end);
-        let is_overtaken = end.index <= log.committed || log.match_term(end.index, end.term);
-        let has_slices = self.copier.damaged() == self.copier.wants.len()
+        let (raft_log, end) = (&self.log.raft.raft.raft_log, checkpoint.end);
+        let is_overtaken =
+            end.index <= raft_log.committed || raft_log.match_term(end.index, end.term);
+        let has_slices = self.fetcher.damaged() == self.fetcher.wants.len()
             && noting_cut.is_none_or(|cut| cx.store.has_saved_cut(cut));
         // Entries are of no use to a halted replica.
-        if is_overtaken && self.halted.is_some() {
-            self.note_commit(end);
-            if has_slices && self.backlog_reaches(end) {
-                let offer = self.copier.offer.take().expect("it was there just now");
+        if is_overtaken && self.log.halted.is_some() {
+            self.log.note_commit(end);
+            if has_slices && self.log.backlog_reaches(end) {
+                let offer = self.fetcher.offer.take().expect("it was there just now");
                 self.resume_from(offer.state, offer.checkpoint, cx);
             }
             return;
@@ -459,25 +478,25 @@ impl Replica {
         (metadata.index, metadata.term) = (end.index, end.term);
         metadata.set_conf_state(raft_log::conf_state(&state.members));
         self.step(message, cx);
-        if self.raft.snap().is_none() {
-            self.copier.drop_offer();
+        if self.log.raft.snap().is_none() {
+            self.fetcher.drop_offer();
         }
     }
 
     /// Replaces the state with the offer that Raft has accepted.
     pub(crate) fn install_snapshot(&mut self, cx: &mut Context) {
-        let offer = self.copier.offer.take().expect("Raft has only the snapshots that we show it");
-        self.copier.follows_first_until_tick = cx.ticks + COPY_FIRST_PAUSE_TICKS;
-        self.subscriptions.end_all(self.leader(), |_| true, cx);
-        self.state.edit(|it| *it = offer.state);
-        self.applied = offer.checkpoint.end;
-        self.raft.mut_store().reset(self.applied);
-        for (tag, through) in std::mem::take(&mut self.copier.deferred_trims) {
-            cx.store.trim(self.shard, tag, through);
+        let offer = self.fetcher.offer.take().expect("Raft has only the snapshots that we show it");
+        self.fetcher.follows_first_until_tick = cx.ticks + COPY_FIRST_PAUSE_TICKS;
+        self.subscriptions.end_all(self.log.leader(), |_| true, cx);
+        self.log.state.edit(|it| *it = offer.state);
+        self.log.applied = offer.checkpoint.end;
+        self.log.raft.mut_store().reset(self.log.applied);
+        for (tag, through) in std::mem::take(&mut self.fetcher.deferred_trims) {
+            cx.store.trim(self.log.shard, tag, through);
         }
-        cx.store.reset(self.shard, offer.checkpoint);
+        cx.store.reset(self.log.shard, offer.checkpoint);
         self.trim_store(cx);
-        self.end_halt();
+        self.log.end_halt();
     }
 }
 

@@ -53,26 +53,26 @@ impl ConsistencyCheck {
 impl Replica {
     pub(crate) fn tick_comparison(&mut self, cx: &Context) {
         let is_staying =
-            self.leadership.as_ref().is_some_and(|it| it.steering.transfer_target().is_none());
-        if self.comparison.is_due
-            && cx.ticks >= self.comparison.next_tick
+            self.leadership.as_ref().is_some_and(|it| it.reconciler.transfer_target().is_none());
+        if self.consistency_check.is_due
+            && cx.ticks >= self.consistency_check.next_tick
             && is_staying
-            && self.is_confirmed()
-            && self.raft.propose(Vec::new(), entry::encode(&Payload::Compare, 0)).is_ok()
+            && self.log.is_confirmed()
+            && self.log.raft.propose(Vec::new(), entry::encode(&Payload::Compare, 0)).is_ok()
         {
-            self.comparison.is_due = false;
-            self.comparison.next_tick = cx.ticks + cx.tuning.comparison_ticks;
+            self.consistency_check.is_due = false;
+            self.consistency_check.next_tick = cx.ticks + cx.tuning.comparison_ticks;
         }
     }
 
     /// Applies a [`Payload::Compare`].
     pub(crate) fn take_digest(&mut self, cx: &mut Context) {
-        let (index, digest) = (self.applied.index, self.state.edit(|it| it.next_digest()));
-        self.comparison.next_tick = cx.ticks + cx.tuning.comparison_ticks;
-        for peer in self.state.members.all().filter(|&node| node != cx.me).collect::<Vec<_>>() {
-            let known = self.comparison.digests.get(&index);
+        let (index, digest) = (self.log.applied.index, self.log.state.edit(|it| it.next_digest()));
+        self.consistency_check.next_tick = cx.ticks + cx.tuning.comparison_ticks;
+        for peer in self.log.state.members.all().filter(|&node| node != cx.me).collect::<Vec<_>>() {
+            let known = self.consistency_check.digests.get(&index);
             let wants_reply = known.is_none_or(|known| !known.contains_key(&peer));
-            self.send(peer, Message::Digest { index, digest, wants_reply }, cx);
+            self.links.send(peer, Message::Digest { index, digest, wants_reply }, cx);
         }
         self.note_digest(cx.me, index, digest, cx);
     }
@@ -85,29 +85,29 @@ impl Replica {
         wants_reply: bool,
         cx: &mut Context,
     ) {
-        let own = self.comparison.digests.get(&index).and_then(|known| known.get(&cx.me));
+        let own = self.consistency_check.digests.get(&index).and_then(|known| known.get(&cx.me));
         if let Some(&digest) = own.filter(|_| wants_reply) {
-            self.send(peer, Message::Digest { index, digest, wants_reply: false }, cx);
+            self.links.send(peer, Message::Digest { index, digest, wants_reply: false }, cx);
         }
         // What it has yet to receive, it will ask about when it applies it.
-        if index <= self.log_end().index {
+        if index <= self.log.end().index {
             self.note_digest(peer, index, digest, cx);
         }
     }
 
     fn note_digest(&mut self, node: NodeId, index: u64, digest: u64, cx: &mut Context) {
-        let ConsistencyCheck { digests, agreed_index, differing, .. } = &mut self.comparison;
+        let ConsistencyCheck { digests, agreed_index, differing, .. } = &mut self.consistency_check;
         digests.entry(index).or_default().insert(node, digest);
         if digests.len() > KEPT {
             digests.pop_first();
         }
         let Some(known) = digests.get(&index) else { return };
         let Some(&own) = known.get(&cx.me) else { return };
-        let members = &self.state.members;
+        let members = &self.log.state.members;
         differing.retain(|&peer| !known.contains_key(&peer) && members.all().any(|it| it == peer));
         differing.extend(known.iter().filter(|&(_, &theirs)| theirs != own).map(|(peer, _)| peer));
         if digest != own || node == cx.me && known.values().any(|&theirs| theirs != own) {
-            tracing::error!(shard = %self.shard, index, peers = ?differing, "replicas differ in their state");
+            tracing::error!(shard = %self.log.shard, index, peers = ?differing, "replicas differ in their state");
         }
         let has_majority = |digest: &&u64| members.is_quorum(|it| known.get(&it) == Some(digest));
         match known.values().find(has_majority).copied() {

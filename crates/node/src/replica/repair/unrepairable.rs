@@ -16,6 +16,8 @@ use crate::context::Context;
 use crate::interface::ReadPurpose;
 use crate::peer::message::Message;
 use crate::replica::Replica;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::repair::backfill::Backfill;
 
 /// How many lost ranges a status names.
 const MOST_REPORTED: usize = 1000;
@@ -87,6 +89,114 @@ impl ReplicaFetcher {
     pub fn forget_lacks_of(&mut self, peer: NodeId) {
         self.wants.iter_mut().for_each(|want| _ = want.lacked_by.remove(&peer));
     }
+
+    pub(crate) fn lost_slices(&self, log: &ReplicatedLog, cx: &Context) -> Vec<SliceRange> {
+        let holders = log.possible_holders(cx);
+        let lost = |want: &MissingRange| {
+            let (tag, after) = want.tags[0];
+            let mut lacks = holders.iter().map(|node| want.lacked_by.get(node));
+            let through = lacks.try_fold(want.through, |least, it| Some(least.min(*it?)))?;
+            Some(SliceRange { tag, after, through })
+        };
+        let repairs = self.wants.iter().filter(|want| want.search == Search::FoundNone);
+        let mut ranges = Vec::from_iter(repairs.filter_map(lost));
+        ranges.sort_unstable();
+        ranges.truncate(MOST_REPORTED);
+        ranges
+    }
+
+    /// Starts to search one damaged range, if any needs that.
+    pub(crate) fn search_damage(&mut self, log: &ReplicatedLog, cx: &mut Context) {
+        let is_running = self.wants.iter().any(|want| want.search == Search::Running);
+        if self.damaged() == 0 || is_running || cx.store.has_pending_imports(log.shard) {
+            return;
+        }
+        if log.possible_holders(cx).is_empty() {
+            self.wants.iter_mut().for_each(|want| _ = want.check_lack());
+        }
+        if let Some(want) = self.wants.iter_mut().find(|want| want.search == Search::Due) {
+            want.search = Search::Running;
+            let (range, bytes) = (want.rest(), cx.tuning.page_bytes);
+            let ticket = cx.store.salvage(log.shard, want.tags[0], range.through, bytes);
+            cx.await_store(ticket, log.shard, ReadPurpose::Salvage(range));
+        }
+    }
+
+    /// Replaces a damaged range that has intact slices with the parts of it that are still in doubt.
+    pub(crate) fn handle_salvage(
+        &mut self,
+        range: SliceRange,
+        page: Option<Page>,
+        log: &ReplicatedLog,
+        cx: &mut Context,
+    ) {
+        let wants = &mut self.wants;
+        let Some(at) = wants.iter().position(|want| want.search == Search::Running) else { return };
+        let want = &mut wants[at];
+        let is_current =
+            want.rest() == range && cx.store.trimmed(log.shard, range.tag) <= range.after;
+        match page.filter(|_| is_current).zip(want.damaged_after) {
+            None => want.search = Search::Due,
+            Some((page, _)) if page.slices.is_empty() => want.search = Search::FoundNone,
+            Some((page, damaged_after)) => {
+                let gaps = log.state.tags.gaps(range.tag, log.shard);
+                for (after, through) in remains_in_doubt(range, &page, &gaps) {
+                    cx.store.condemn(log.shard, range.tag, after, through);
+                }
+                cx.store.mended(log.shard, range.tag, damaged_after, range.through);
+                self.requests.end(wants.remove(at).and_then(|want| want.request));
+            }
+        }
+    }
+
+    /// Whether the operation would give up slices that some replica may have.
+    pub(crate) fn is_unproven_loss(
+        &self,
+        operation: &Operation,
+        log: &ReplicatedLog,
+        cx: &Context,
+    ) -> bool {
+        let Operation::Command(Command::AcceptLoss(ranges)) = operation else { return false };
+        let (lost, losses) = (self.lost_slices(log, cx), &log.state.losses);
+        let is_repeat = |it: &SliceRange| losses.skip(it.tag, it.after) >= it.through;
+        !ranges.iter().all(|it| lost.binary_search(it).is_ok() || is_repeat(it))
+    }
+
+    /// The first of the ranges that a replica which follows first has yet to fill.
+    pub(crate) fn uncopied_slices(
+        &self,
+        log: &ReplicatedLog,
+        backfill: &Backfill,
+        cx: &Context,
+    ) -> Vec<SliceRange> {
+        let repairs = self.wants.iter().filter(|it| it.damaged_after.is_some());
+        let repairs = repairs.filter(|_| log.is_backfilling()).map(MissingRange::rest);
+        let mut ranges = Vec::from_iter(backfill.rest().chain(repairs));
+        ranges.retain(|it| it.through > cx.store.trimmed(log.shard, it.tag));
+        ranges.sort_unstable();
+        ranges.truncate(MOST_REPORTED);
+        ranges
+    }
+
+    /// Moves each repair past what has been trimmed or given up, and ends those that need no more.
+    pub(crate) fn skip_needless_repairs(&mut self, log: &ReplicatedLog, cx: &mut Context) {
+        let (shard, state) = (log.shard, &log.state);
+        self.wants.retain_mut(|want| {
+            let Some(damaged_after) = want.damaged_after else { return true };
+            let (tag, after) = want.tags[0];
+            let next = state.losses.skip(tag, after.max(cx.store.trimmed(shard, tag)));
+            if next == after {
+                return true;
+            }
+            want.tags[0].1 = next;
+            want.lacked_by.clear();
+            self.requests.end(want.request);
+            if next >= want.through {
+                cx.store.mended(shard, tag, damaged_after, want.through);
+            }
+            next < want.through
+        });
+    }
 }
 
 impl Replica {
@@ -99,120 +209,14 @@ impl Replica {
     ) -> Option<Message> {
         // One that was wiped while it left the shard is never offered a snapshot.
         let has_nothing = |&(tag, after): &(Tag, Stamp)| {
-            self.is_empty()
+            self.log.is_empty()
                 && self.rejoin.is_cleared()
-                && self.is_enrolled()
-                && cx.store.held_through(self.shard, tag) <= after
+                && self.rejoin.is_enrolled()
+                && cx.store.held_through(self.log.shard, tag) <= after
         };
         if matches!(tags, [only] if has_nothing(only)) {
             return Some(Message::Lacks { id, through: Stamp::MAX });
         }
-        self.copier.tell_of_lack(id, tags)
-    }
-
-    /// The other members, and the nodes that the shard is moving to or from, unless their disks are banned.
-    pub(crate) fn possible_holders(&self, cx: &Context) -> Vec<NodeId> {
-        let all = self.state.members.all().chain(cx.placement(self.shard).holders());
-        let mut others = Vec::from_iter(all.filter(|&node| node != cx.me && !self.is_banned(node)));
-        others.sort_unstable();
-        others.dedup();
-        others
-    }
-
-    pub(crate) fn lost_slices(&self, cx: &Context) -> Vec<SliceRange> {
-        let holders = self.possible_holders(cx);
-        let lost = |want: &MissingRange| {
-            let (tag, after) = want.tags[0];
-            let mut lacks = holders.iter().map(|node| want.lacked_by.get(node));
-            let through = lacks.try_fold(want.through, |least, it| Some(least.min(*it?)))?;
-            Some(SliceRange { tag, after, through })
-        };
-        let repairs = self.copier.wants.iter().filter(|want| want.search == Search::FoundNone);
-        let mut ranges = Vec::from_iter(repairs.filter_map(lost));
-        ranges.sort_unstable();
-        ranges.truncate(MOST_REPORTED);
-        ranges
-    }
-
-    /// Starts to search one damaged range, if any needs that.
-    pub(crate) fn search_damage(&mut self, cx: &mut Context) {
-        let is_running = self.copier.wants.iter().any(|want| want.search == Search::Running);
-        if self.copier.damaged() == 0 || is_running || cx.store.has_pending_imports(self.shard) {
-            return;
-        }
-        if self.possible_holders(cx).is_empty() {
-            self.copier.wants.iter_mut().for_each(|want| _ = want.check_lack());
-        }
-        if let Some(want) = self.copier.wants.iter_mut().find(|want| want.search == Search::Due) {
-            want.search = Search::Running;
-            let (range, bytes) = (want.rest(), cx.tuning.page_bytes);
-            let ticket = cx.store.salvage(self.shard, want.tags[0], range.through, bytes);
-            cx.await_store(ticket, self.shard, ReadPurpose::Salvage(range));
-        }
-    }
-
-    /// Replaces a damaged range that has intact slices with the parts of it that are still in doubt.
-    pub(crate) fn handle_salvage(
-        &mut self,
-        range: SliceRange,
-        page: Option<Page>,
-        cx: &mut Context,
-    ) {
-        let wants = &mut self.copier.wants;
-        let Some(at) = wants.iter().position(|want| want.search == Search::Running) else { return };
-        let want = &mut wants[at];
-        let is_current =
-            want.rest() == range && cx.store.trimmed(self.shard, range.tag) <= range.after;
-        match page.filter(|_| is_current).zip(want.damaged_after) {
-            None => want.search = Search::Due,
-            Some((page, _)) if page.slices.is_empty() => want.search = Search::FoundNone,
-            Some((page, damaged_after)) => {
-                let gaps = self.state.tags.gaps(range.tag, self.shard);
-                for (after, through) in remains_in_doubt(range, &page, &gaps) {
-                    cx.store.condemn(self.shard, range.tag, after, through);
-                }
-                cx.store.mended(self.shard, range.tag, damaged_after, range.through);
-                self.copier.requests.end(wants.remove(at).and_then(|want| want.request));
-            }
-        }
-    }
-
-    /// Whether the operation would give up slices that some replica may have.
-    pub(crate) fn is_unproven_loss(&self, operation: &Operation, cx: &Context) -> bool {
-        let Operation::Command(Command::AcceptLoss(ranges)) = operation else { return false };
-        let (lost, losses) = (self.lost_slices(cx), &self.state.losses);
-        let is_repeat = |it: &SliceRange| losses.skip(it.tag, it.after) >= it.through;
-        !ranges.iter().all(|it| lost.binary_search(it).is_ok() || is_repeat(it))
-    }
-
-    /// The first of the ranges that a replica which follows first has yet to fill.
-    pub(crate) fn uncopied_slices(&self, cx: &Context) -> Vec<SliceRange> {
-        let repairs = self.copier.wants.iter().filter(|it| it.damaged_after.is_some());
-        let repairs = repairs.filter(|_| self.is_backfilling()).map(MissingRange::rest);
-        let mut ranges = Vec::from_iter(self.backfill.rest().chain(repairs));
-        ranges.retain(|it| it.through > cx.store.trimmed(self.shard, it.tag));
-        ranges.sort_unstable();
-        ranges.truncate(MOST_REPORTED);
-        ranges
-    }
-
-    /// Moves each repair past what has been trimmed or given up, and ends those that need no more.
-    pub(crate) fn skip_needless_repairs(&mut self, cx: &mut Context) {
-        let (shard, state, copier) = (self.shard, &self.state, &mut self.copier);
-        copier.wants.retain_mut(|want| {
-            let Some(damaged_after) = want.damaged_after else { return true };
-            let (tag, after) = want.tags[0];
-            let next = state.losses.skip(tag, after.max(cx.store.trimmed(shard, tag)));
-            if next == after {
-                return true;
-            }
-            want.tags[0].1 = next;
-            want.lacked_by.clear();
-            copier.requests.end(want.request);
-            if next >= want.through {
-                cx.store.mended(shard, tag, damaged_after, want.through);
-            }
-            next < want.through
-        });
+        self.fetcher.tell_of_lack(id, tags)
     }
 }

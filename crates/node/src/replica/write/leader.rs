@@ -13,8 +13,10 @@ use crate::context::Context;
 use crate::interface::ClientRequest;
 use crate::peer::message::Message;
 use crate::replica::Replica;
-use crate::replica::disk_full::admission::{Stalls, UnansweredTicks};
+use crate::replica::disk_full::follower_watch::FollowerWatch;
 use crate::replica::leadership::reconcile::Reconciler;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
 use crate::replica::read::queries;
 use crate::replica::repair::copying_followers::CopyingFollowers;
 
@@ -28,24 +30,20 @@ pub(crate) struct Leadership {
     proposer: Proposer,
     follower_lag: FollowerLag,
     replication_waits: ReplicationWaits,
-    pub steering: Reconciler,
-    pub unanswered_ticks: UnansweredTicks,
-    pub stalls: Stalls,
+    pub reconciler: Reconciler,
     pub copying: CopyingFollowers,
 }
 
 impl Leadership {
     fn new(term: u64, proposer: Proposer) -> Self {
-        let (follower_lag, steering, unanswered_ticks, stalls) = Default::default();
+        let (follower_lag, reconciler) = Default::default();
         Self {
             term,
             is_announced: false,
             proposer,
             follower_lag,
             replication_waits: ReplicationWaits::default(),
-            steering,
-            unanswered_ticks,
-            stalls,
+            reconciler,
             copying: CopyingFollowers::default(),
         }
     }
@@ -58,6 +56,62 @@ impl Leadership {
     /// When it will propose what now waits only for the next beat.
     pub fn next_round_at(&self, cx: &Context) -> Option<Duration> {
         self.proposer.next_round_at(cx)
+    }
+
+    pub(crate) fn handle_tick(&mut self, log: &ReplicatedLog, links: &PeerLinks, cx: &mut Context) {
+        let Self { proposer, follower_lag, replication_waits, copying, .. } = self;
+        proposer.handle_tick(&log.state, cx);
+        copying.handle_tick(&log.raft.raft, &log.state.members, cx);
+        let committed = log.committed();
+        let matched = log.raft.raft.prs().iter().map(|(&id, it)| (id, it.matched));
+        follower_lag.update(matched, committed, cx.time());
+        let voters = log.state.members.groups().iter().flatten();
+        let progress = voters.map(|node| log.raft.raft.prs().get(node.0.into()));
+        let replicated = progress.map(|it| it.map_or(0, |it| it.matched)).min();
+        replication_waits.handle_tick(replicated.unwrap_or(0), cx);
+        if cx.ticks.is_multiple_of(REMINDER_TICKS) {
+            let overdue = follower_lag.overdue(cx.time()).map(|id| NodeId(id as u32));
+            for node in Vec::from_iter(overdue.filter(|&node| node != cx.me)) {
+                links.send(node, Message::Behind(committed), cx);
+            }
+        }
+    }
+
+    /// The voters that do not keep up.
+    pub(crate) fn lagging(&self, log: &ReplicatedLog, cx: &Context) -> Vec<NodeId> {
+        let raft = &log.raft.raft;
+        let keeps_up = |id: u64| {
+            raft.prs().get(id).is_some_and(|it| it.matched >= raft.raft_log.committed)
+                || self.follower_lag.is_on_time(id, cx.time())
+        };
+        log.state.members.voters.iter().copied().filter(|node| !keeps_up(node.0.into())).collect()
+    }
+
+    /// Tells clients of a new leadership, once it can serve them.
+    pub(crate) fn announce(&mut self, log: &ReplicatedLog, cx: &mut Context) {
+        if self.term == log.applied.term && !std::mem::replace(&mut self.is_announced, true) {
+            cx.announce_leadership(log.shard);
+        }
+    }
+
+    /// Answers those who wait for the entry that was just applied.
+    pub(crate) fn answer(
+        &mut self,
+        outcomes: Vec<Result<Answer, Refusal>>,
+        log: &ReplicatedLog,
+        cx: &mut Context,
+    ) {
+        if self.term != log.applied.term {
+            return;
+        }
+        for (asker, query) in
+            self.proposer.handle_applied(log.applied.index, outcomes, &log.state, cx)
+        {
+            match query {
+                Query::OnEveryReplica => self.replication_waits.add(asker, log.applied.index, cx),
+                query => queries::answer(log.shard, &log.state, log.applied.term, asker, query, cx),
+            }
+        }
     }
 }
 
@@ -74,19 +128,25 @@ impl Replica {
         run_bytes: usize,
         cx: &mut Context,
     ) {
-        let leader = self.leader().filter(|&leader| leader != cx.me);
-        let (lacks_commit_point, space) = (self.lacks_commit_point(), self.group_space(cx));
-        let is_unproven = self.is_unproven_loss(&operation, cx);
-        let keeps_disk_full = self.keeps_disk_full(&operation, cx);
+        let leader = self.log.leader().filter(|&leader| leader != cx.me);
+        let (lacks_commit_point, space) = (
+            self.history.lacks_commit_point(&self.log),
+            self.follower_watch.group_space(&self.log, cx),
+        );
+        let is_unproven = self.fetcher.is_unproven_loss(&operation, &self.log, cx);
+        let keeps_disk_full =
+            self.disk_admission.keeps_disk_full(&operation, &self.log, &self.follower_watch, cx);
         let queued = match self.leadership.as_mut().filter(|_| !lacks_commit_point) {
             None => Err(Refusal::NotLeader(leader)),
             Some(_) if is_unproven => Err(Refusal::Busy),
             Some(_) if keeps_disk_full => Err(Refusal::DiskFull),
-            Some(it) => it.proposer.enqueue(asker, (operation, run_bytes), &self.state, space, cx),
+            Some(it) => {
+                it.proposer.enqueue(asker, (operation, run_bytes), &self.log.state, space, cx)
+            }
         };
         if let Err(refusal) = queued {
             // The client may have come to a follower because the leader did not answer.
-            self.wake_group(cx);
+            self.elections.wake_group(&mut self.log, &self.links, cx);
             cx.answer(asker, Err(refusal.into()));
         }
     }
@@ -96,9 +156,10 @@ impl Replica {
         let Some(has_queued) = self.leadership.as_ref().map(|it| it.proposer.has_queued()) else {
             return;
         };
-        let is_full = has_queued && self.group_space(cx) >= DiskSpace::Critical;
-        let (is_confirmed, is_rolled_back) = (self.is_confirmed(), self.is_rolled_back());
-        let Some(Leadership { term, proposer, steering, .. }) = &mut self.leadership else {
+        let is_full =
+            has_queued && self.follower_watch.group_space(&self.log, cx) >= DiskSpace::Critical;
+        let (is_confirmed, is_rolled_back) = (self.log.is_confirmed(), self.is_rolled_back());
+        let Some(Leadership { term, proposer, reconciler, .. }) = &mut self.leadership else {
             return;
         };
         if is_full {
@@ -107,82 +168,22 @@ impl Replica {
         // A plan to recover a shard that was rolled back is bound to the end of its log.
         let must_wait = !is_confirmed || is_rolled_back && !proposer.has_queued();
         if must_wait
-            || steering.transfer_target().is_some()
-            || self.raft.raft.lead_transferee.is_some()
+            || reconciler.transfer_target().is_some()
+            || self.log.raft.raft.lead_transferee.is_some()
         {
             return;
         }
-        let (raft, is_current) = (&mut self.raft, *term == self.applied.term);
-        while let Some(data) =
-            proposer.poll_entry(raft.raft.raft_log.last_index() + 1, &self.state, is_current, cx)
-        {
+        let (raft, is_current) = (&mut self.log.raft, *term == self.log.applied.term);
+        while let Some(data) = proposer.poll_entry(
+            raft.raft.raft_log.last_index() + 1,
+            &self.log.state,
+            is_current,
+            cx,
+        ) {
             raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
         }
         if let Some(beat_at) = proposer.beat_started(cx.time()) {
-            cx.gathering.begin(beat_at, &cx.tuning);
-        }
-    }
-
-    pub(crate) fn tick_leadership(&mut self, cx: &mut Context) {
-        let Some(Leadership { proposer, follower_lag, replication_waits, copying, .. }) =
-            &mut self.leadership
-        else {
-            return;
-        };
-        proposer.handle_tick(&self.state, cx);
-        copying.handle_tick(&self.raft.raft, &self.state.members, cx);
-        let committed = self.raft.raft.raft_log.committed;
-        let matched = self.raft.raft.prs().iter().map(|(&id, it)| (id, it.matched));
-        follower_lag.update(matched, committed, cx.time());
-        let voters = self.state.members.groups().iter().flatten();
-        let progress = voters.map(|node| self.raft.raft.prs().get(node.0.into()));
-        let replicated = progress.map(|it| it.map_or(0, |it| it.matched)).min();
-        replication_waits.handle_tick(replicated.unwrap_or(0), cx);
-        if cx.ticks.is_multiple_of(REMINDER_TICKS) {
-            let overdue = follower_lag.overdue(cx.time()).map(|id| NodeId(id as u32));
-            for node in Vec::from_iter(overdue.filter(|&node| node != cx.me)) {
-                self.send(node, Message::Behind(committed), cx);
-            }
-        }
-    }
-
-    /// The voters that do not keep up, if this replica leads.
-    pub(crate) fn lagging(&self, cx: &Context) -> Vec<NodeId> {
-        let (Some(leadership), raft) = (&self.leadership, &self.raft.raft) else {
-            return Vec::new();
-        };
-        let keeps_up = |id: u64| {
-            raft.prs().get(id).is_some_and(|it| it.matched >= raft.raft_log.committed)
-                || leadership.follower_lag.is_on_time(id, cx.time())
-        };
-        self.state.members.voters.iter().copied().filter(|node| !keeps_up(node.0.into())).collect()
-    }
-
-    /// Tells clients of a new leadership, once it can serve them.
-    pub(crate) fn announce_leadership(&mut self, cx: &mut Context) {
-        let leadership = self.leadership.as_mut().filter(|it| it.term == self.applied.term);
-        if leadership.is_some_and(|it| !std::mem::replace(&mut it.is_announced, true)) {
-            cx.announce_leadership(self.shard);
-        }
-    }
-
-    /// Answers those who wait for the entry that was just applied.
-    pub(crate) fn answer(&mut self, outcomes: Vec<Result<Answer, Refusal>>, cx: &mut Context) {
-        let Some(leadership) = self.leadership.as_mut().filter(|it| it.term == self.applied.term)
-        else {
-            return;
-        };
-        for (asker, query) in
-            leadership.proposer.handle_applied(self.applied.index, outcomes, &self.state, cx)
-        {
-            match query {
-                Query::OnEveryReplica => {
-                    leadership.replication_waits.add(asker, self.applied.index, cx)
-                }
-                query => {
-                    queries::answer(self.shard, &self.state, self.applied.term, asker, query, cx)
-                }
-            }
+            cx.sync_gathering.begin(beat_at, &cx.tuning);
         }
     }
 
@@ -193,42 +194,51 @@ impl Replica {
     /// promise, and its successors' above the ceiling. Until an entry of its own term has been
     /// applied, though, its predecessors' records may still be on their way.
     pub(crate) fn frontier(&self) -> Stamp {
-        let leadership = self.leadership.as_ref().filter(|it| it.term == self.applied.term);
+        let leadership = self.leadership.as_ref().filter(|it| it.term == self.log.applied.term);
         let promised = leadership.map_or(Stamp::ZERO, |it| it.proposer.floor());
-        self.state.last_stamp.max(promised.min(self.state.ceiling))
+        self.log.state.last_stamp.max(promised.min(self.log.state.ceiling))
     }
 
     /// Sees to it that the frontier reaches `stamp`, if this replica leads.
     pub(crate) fn promise(&mut self, stamp: Stamp, cx: &Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.proposer.promise(stamp, &self.state, cx);
+        leadership.proposer.promise(stamp, &self.log.state, cx);
     }
 
     /// Takes up or lays down leadership, to match Raft.
     pub(crate) fn follow_role(&mut self, cx: &mut Context) {
-        let is_leader = self.raft.raft.state == StateRole::Leader && self.halted.is_none();
-        let term = is_leader.then_some(self.raft.raft.term);
+        let is_leader = self.log.raft.raft.state == StateRole::Leader && self.log.halted.is_none();
+        let term = is_leader.then_some(self.log.term());
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
-            tracing::info!(shard = %self.shard, term = self.raft.raft.term, leading = term.is_some(), "leadership changed");
+            tracing::info!(shard = %self.log.shard, term = self.log.term(), leading = term.is_some(), "leadership changed");
             if self
                 .leadership
                 .as_ref()
-                .is_some_and(|lost| lost.steering.transfer_target().is_none())
+                .is_some_and(|lost| lost.reconciler.transfer_target().is_none())
             {
                 cx.health.note_lost_lead(cx.ticks);
             }
             self.end_leadership(cx);
             self.leadership = term.map(|term| {
-                let gap = self.proposal_age.measure(self.logged_ms(), cx);
-                Leadership::new(term, Proposer::new(self.shard, self.is_cold(), &self.state, gap))
+                let gap = self.proposal_age.measure(self.log.logged_ms(), cx);
+                Leadership::new(
+                    term,
+                    Proposer::new(
+                        self.log.shard,
+                        self.cold_start.is_cold(&self.log),
+                        &self.log.state,
+                        gap,
+                    ),
+                )
             });
         }
     }
 
     pub(crate) fn end_leadership(&mut self, cx: &mut Context) {
         let Some(leadership) = self.leadership.take() else { return };
+        self.follower_watch = FollowerWatch::default();
         let next_leader =
-            self.leader().filter(|&it| it != cx.me).or(leadership.steering.transfer_target());
+            self.log.leader().filter(|&it| it != cx.me).or(leadership.reconciler.transfer_target());
         leadership.proposer.close(next_leader, cx);
         leadership.replication_waits.close(cx);
         self.subscriptions.end_all(next_leader, |leader_only| leader_only, cx);

@@ -303,7 +303,7 @@ impl Proposer {
         assert_eq!(done.index, index, "proposals commit in order");
         let latency = cx.time() - done.proposed_at;
         Phase::Commit.observe(latency);
-        cx.copy_pacer.note_commit(latency);
+        cx.catch_up_throttle.note_commit(latency);
         let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
         cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);
         self.clock_reader.handle_applied(self.shard, &state.clock);

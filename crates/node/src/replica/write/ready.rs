@@ -14,6 +14,55 @@ use crate::context::Context;
 use crate::deferred_apply::locate;
 use crate::peer::message::{PeerMessage, to_stored};
 use crate::replica::Replica;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::write::Writes;
+
+impl Writes {
+    /// Sends a follower entries, now or at the next tick.
+    fn post_entries(
+        &mut self,
+        follower: NodeId,
+        message: PeerMessage,
+        log: &ReplicatedLog,
+        links: &PeerLinks,
+        cx: &mut Context,
+    ) {
+        if self.deferred_sends.can_spare(follower, log.raft.raft.prs(), &log.state.members, cx) {
+            return self.deferred_sends.hold(follower, message);
+        }
+        self.release_held(Some(follower), links, cx);
+        links.post(follower, message, cx);
+    }
+
+    /// Sends what was held back for one follower, or for all.
+    pub(crate) fn release_held(
+        &mut self,
+        follower: Option<NodeId>,
+        links: &PeerLinks,
+        cx: &mut Context,
+    ) {
+        while let Some((to, message)) = self.deferred_sends.release(follower) {
+            links.post(to, message, cx);
+        }
+    }
+
+    pub(crate) fn handle_behind(&mut self, sender: NodeId, committed: u64, log: &ReplicatedLog) {
+        if log.leader() == Some(sender) {
+            self.behind = LogEnd { term: log.term(), index: committed };
+        }
+    }
+
+    /// Whether its leader has found it overdue, and it has yet to apply what was committed then.
+    pub(crate) fn is_behind(&self, log: &ReplicatedLog) -> bool {
+        self.behind.term == log.term() && log.applied.index < self.behind.index
+    }
+
+    /// Whether its disk keeps it from applying entries or from reading, although it answers its peers.
+    pub(crate) fn is_disk_hung(&self, cx: &Context) -> bool {
+        cx.health.vitals.has_hung_read || self.unsynced.is_hung(cx.time())
+    }
+}
 
 impl Replica {
     /// The first part of a flush: the writes and messages that commits wait for. A flush must follow
@@ -24,8 +73,10 @@ impl Replica {
         self.accept_offer(cx);
         loop {
             self.propose(cx);
-            self.hand_over(cx);
-            if !self.raft.has_ready() {
+            if let Some(leadership) = &mut self.leadership {
+                leadership.hand_over(&mut self.log, cx);
+            }
+            if !self.log.raft.has_ready() {
                 break;
             }
             self.write_and_send(cx);
@@ -44,17 +95,17 @@ impl Replica {
     }
 
     fn write_and_send(&mut self, cx: &mut Context) {
-        let mut ready = self.raft.ready();
+        let mut ready = self.log.raft.ready();
         let mut mark = self.writes.unsynced.last_mark();
 
         let ballot = DurableRaftState {
-            term: self.raft.raft.term,
-            vote: self.raft.raft.vote,
-            ..self.ballot.0
+            term: self.log.term(),
+            vote: self.log.raft.raft.vote,
+            ..self.log.ballot.0
         };
-        if ballot != self.ballot.0 {
-            cx.store.set_ballot(self.shard, ballot);
-            self.ballot = (ballot, cx.store.written());
+        if ballot != self.log.ballot.0 {
+            cx.store.set_ballot(self.log.shard, ballot);
+            self.log.ballot = (ballot, cx.store.written());
         }
         if !ready.snapshot().is_empty() {
             self.install_snapshot(cx);
@@ -64,12 +115,14 @@ impl Replica {
         if !entries.is_empty() {
             for entry in &entries {
                 match entry::value_log_key(entry) {
-                    Some(key) => cx.store.append_to_value_log(self.shard, to_stored(entry), key),
-                    None => cx.store.append(self.shard, vec![to_stored(entry)]),
+                    Some(key) => {
+                        cx.store.append_to_value_log(self.log.shard, to_stored(entry), key)
+                    }
+                    None => cx.store.append(self.log.shard, vec![to_stored(entry)]),
                 }
             }
-            self.raft.mut_store().append(entries);
-            cx.gathering.note_entries(self.shard, cx.time());
+            self.log.raft.mut_store().append(entries);
+            cx.sync_gathering.note_entries(self.log.shard, cx.time());
         }
         if ready.must_sync() {
             mark = cx.store.written();
@@ -77,23 +130,23 @@ impl Replica {
 
         // A leader's messages and a heartbeat's answer promise nothing about this disk's entries.
         let (is_leader, has_ballot) =
-            (!ready.messages().is_empty(), self.ballot.1 <= cx.store.synced());
+            (!ready.messages().is_empty(), self.log.ballot.1 <= cx.store.synced());
         let mut messages = Vec::new();
         for mut message in ready.take_messages().into_iter().chain(ready.take_persisted_messages())
         {
             let is_free = is_leader || message.msg_type == MessageType::MsgHeartbeatResponse;
             let is_append = message.msg_type == MessageType::MsgAppend;
             if is_append {
-                self.fit_append(&mut message, cx);
+                self.disk_admission.fit_append(&mut message, &self.log, &self.follower_watch, cx);
             }
             if message.msg_type == MessageType::MsgHeartbeat {
                 self.writes.deferred_sends.note_heartbeat(NodeId(message.to as u32), cx);
             }
-            match self.address(message) {
+            match self.links.address(message, &self.log) {
                 Some((to, message)) if is_free && has_ballot && is_append => {
-                    self.post_entries(to, message, cx)
+                    self.writes.post_entries(to, message, &self.log, &self.links, cx)
                 }
-                Some((to, message)) if is_free && has_ballot => self.post(to, message, cx),
+                Some((to, message)) if is_free && has_ballot => self.links.post(to, message, cx),
                 addressed => messages.extend(addressed),
             }
         }
@@ -106,10 +159,10 @@ impl Replica {
         });
 
         self.writes.committed.append(&mut ready.take_committed_entries());
-        self.raft.advance_append_async(ready);
+        self.log.raft.advance_append_async(ready);
         // Entries wait only while nothing but clients and readers depends on them.
         let is_steady = self.is_caught_up()
-            && self.raft.raft.term == self.applied.term
+            && self.log.term() == self.log.applied.term
             && self.writes.committed.iter().all(entry::is_proposal);
         if !is_steady {
             self.apply_waiting(cx);
@@ -130,63 +183,25 @@ impl Replica {
         true
     }
 
-    /// Sends a follower entries, now or at the next tick.
-    fn post_entries(&mut self, follower: NodeId, message: PeerMessage, cx: &mut Context) {
-        if self.writes.deferred_sends.can_spare(
-            follower,
-            self.raft.raft.prs(),
-            &self.state.members,
-            cx,
-        ) {
-            return self.writes.deferred_sends.hold(follower, message);
-        }
-        self.release_held(Some(follower), cx);
-        self.post(follower, message, cx);
-    }
-
-    /// Sends what was held back for one follower, or for all.
-    pub(crate) fn release_held(&mut self, follower: Option<NodeId>, cx: &mut Context) {
-        while let Some((to, message)) = self.writes.deferred_sends.release(follower) {
-            self.post(to, message, cx);
-        }
-    }
-
-    pub(crate) fn handle_behind(&mut self, sender: NodeId, committed: u64) {
-        if self.leader() == Some(sender) {
-            self.writes.behind = LogEnd { term: self.raft.raft.term, index: committed };
-        }
-    }
-
-    /// Whether its leader has found it overdue, and it has yet to apply what was committed then.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.writes.behind.term == self.raft.raft.term
-            && self.applied.index < self.writes.behind.index
-    }
-
-    /// Whether its disk keeps it from applying entries or from reading, although it answers its peers.
-    pub(crate) fn is_disk_hung(&self, cx: &Context) -> bool {
-        cx.health.vitals.has_hung_read || self.writes.unsynced.is_hung(cx.time())
-    }
-
     pub(crate) fn release_synced(&mut self, cx: &mut Context) {
         while let Some(done) = self.writes.unsynced.pop_synced(cx.store.synced()) {
             if done.bytes > 0 {
                 Phase::Sync.observe(cx.time() - done.written_at);
             }
-            if done.bytes > 0 && self.raft.raft.promotable() && self.is_caught_up() {
-                cx.copy_pacer.note_sync(cx.time() - done.written_at);
+            if done.bytes > 0 && self.log.raft.raft.promotable() && self.is_caught_up() {
+                cx.catch_up_throttle.note_sync(cx.time() - done.written_at);
             }
-            self.raft.on_persist_ready(done.number);
-            done.messages.into_iter().for_each(|(to, message)| self.post(to, message, cx));
+            self.log.raft.on_persist_ready(done.number);
+            done.messages.into_iter().for_each(|(to, message)| self.links.post(to, message, cx));
         }
         // Raft is told here of all that was applied, since a snapshot counts only once it is durable.
-        let log = &self.raft.raft.raft_log;
-        if (log.applied + 1..=log.persisted).contains(&self.applied.index) {
-            self.raft.advance_apply_to(self.applied.index);
-            // A new member gets a snapshot. Midway through the log it might believe in a group of the
+        let raft_log = &self.log.raft.raft.raft_log;
+        if (raft_log.applied + 1..=raft_log.persisted).contains(&self.log.applied.index) {
+            self.log.raft.advance_apply_to(self.log.applied.index);
+            // A new member gets a snapshot. Midway through the raft_log it might believe in a group of the
             // past, in which it was a voter and that no longer has a say.
-            if self.state.members.changes > 0 {
-                self.raft.mut_store().shrink(1, 0);
+            if self.log.state.members.changes > 0 {
+                self.log.raft.mut_store().shrink(1, 0);
             }
         }
     }
@@ -195,44 +210,35 @@ impl Replica {
     pub(crate) fn apply(&mut self, entry: &Entry, cx: &mut Context) -> bool {
         let Some(decoded) = entry::decode(entry) else { return false };
         match &decoded {
-            Decoded::Payload(Payload::Begin(_)) if entry.term == self.applied.term => return false,
+            Decoded::Payload(Payload::Begin(_)) if entry.term == self.log.applied.term => {
+                return false;
+            }
             Decoded::Payload(Payload::Format(format)) if *format > cx.topology.format() => {
                 return false;
             }
-            _ => self.advance_to(entry),
+            _ => self.log.advance_to(entry),
         }
         match decoded {
             Decoded::Payload(Payload::Begin(_)) => {}
             Decoded::Payload(Payload::Format(format)) => {
-                self.state.edit(|it| it.format = it.format.max(format))
+                self.log.state.edit(|it| it.format = it.format.max(format))
             }
             Decoded::Payload(Payload::Enrol((node, disk))) => {
-                self.state.edit(|it| it.disks.enrol(node, disk, self.applied))
+                self.log.state.edit(|it| it.disks.enrol(node, disk, self.log.applied))
             }
-            Decoded::Change(change, version) => self.apply_change(&change, version),
+            Decoded::Change(change, version) => self.log.apply_change(&change, version),
             Decoded::Payload(Payload::Proposal(proposal) | Payload::Values(_, proposal)) => {
                 self.apply_proposal(proposal, entry, cx)
             }
             Decoded::Payload(Payload::ColdStart(proposal)) => {
-                self.state.edit(ShardState::start_cold);
+                self.log.state.edit(ShardState::start_cold);
                 self.apply_proposal(proposal, entry, cx)
             }
             Decoded::Payload(Payload::Compare) => self.take_digest(cx),
-            Decoded::Payload(Payload::Skip(index)) if self.state.skipped.contains(&index) => {}
+            Decoded::Payload(Payload::Skip(index)) if self.log.state.skipped.contains(&index) => {}
             Decoded::Payload(Payload::Skip(index)) => self.halt(Halt::Diverged { index }, cx),
         }
         true
-    }
-
-    pub(crate) fn advance_to(&mut self, entry: &Entry) {
-        assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
-        if entry.term != self.applied.term {
-            self.state.edit(|state| {
-                state.begin_term();
-                state.lineage.push(entry::start(entry));
-            });
-        }
-        self.applied = LogEnd { term: entry.term, index: entry.index };
     }
 
     fn apply_proposal<'a>(
@@ -243,13 +249,13 @@ impl Replica {
     ) {
         // Ticks never stop, and must not keep an idle shard busy with what follows a change.
         if proposal.commands.iter().any(|command| !matches!(command, Command::Tick(_))) {
-            self.comparison.note_change();
+            self.consistency_check.note_change();
             self.writes.changed_index = entry.index;
         }
         if self.can_defer(&proposal, cx) {
             return self.defer(proposal, entry, cx);
         }
-        let Self { shard, state, subscriptions, .. } = self;
+        let Self { log: ReplicatedLog { shard, state, .. }, subscriptions, .. } = self;
         let (mut indexer, index) =
             (cx.store.indexer(*shard, entry.index), &mut **cx.store.shard_index(*shard));
         let (outcomes, effects) = state.apply(proposal, |batch_start, slices| {
@@ -272,9 +278,11 @@ impl Replica {
         }
         // The store may keep a trim without a cut, and another history may never have made it.
         if has_trimmed {
-            self.remember_applied(cx);
+            self.history.remember_applied(&mut self.log, cx);
         }
-        self.answer(outcomes, cx);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.answer(outcomes, &self.log, cx);
+        }
     }
 
     /// Whether no client, reader or repair can tell if a proposal is applied later.
@@ -282,30 +290,32 @@ impl Replica {
         self.leadership.is_none()
             && self.subscriptions.is_empty()
             && self.is_caught_up()
-            && cx.store.is_whole(self.shard)
-            && self.state.can_defer(proposal, cx.tuning.backlog_bytes / 8)
+            && cx.store.is_whole(self.log.shard)
+            && self.log.state.can_defer(proposal, cx.tuning.backlog_bytes / 8)
     }
 
     fn defer(&mut self, proposal: Proposal<&[u8]>, entry: &Entry, cx: &mut Context) {
         let is_trim = |it: &Command<_>| matches!(it, Command::Trim(_) | Command::Expire { .. });
         if proposal.commands.iter().any(is_trim) {
             cx.store.expect_trims();
-            self.remember_applied(cx);
+            self.history.remember_applied(&mut self.log, cx);
         }
-        let index = (cx.store.indexer(self.shard, entry.index), cx.store.shard_index(self.shard));
-        if let Some(job) = self.state.defer(proposal, &entry.data, index, cx.tuning.apply_job_bytes)
+        let index =
+            (cx.store.indexer(self.log.shard, entry.index), cx.store.shard_index(self.log.shard));
+        if let Some(job) =
+            self.log.state.defer(proposal, &entry.data, index, cx.tuning.apply_job_bytes)
         {
-            cx.start_applying(self.shard, job);
+            cx.start_applying(self.log.shard, job);
         }
     }
 
     /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.
     pub(crate) fn shrink_tail(&mut self, cx: &Context) {
-        let raft = &self.raft.raft;
+        let raft = &self.log.raft.raft;
         let applied = raft.raft_log.applied;
         let progress = raft.prs().iter().filter(|_| self.leadership.is_some());
         let replicated = progress.map(|(_, it)| it.matched).fold(applied, u64::min);
-        self.raft.mut_store().shrink(replicated, cx.tuning.backlog_bytes / 16);
-        self.raft.mut_store().shrink(applied, cx.tuning.backlog_bytes);
+        self.log.raft.mut_store().shrink(replicated, cx.tuning.backlog_bytes / 16);
+        self.log.raft.mut_store().shrink(applied, cx.tuning.backlog_bytes);
     }
 }

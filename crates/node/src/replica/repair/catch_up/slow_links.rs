@@ -16,6 +16,9 @@ use super::PendingSnapshot;
 use crate::context::Context;
 use crate::peer::message::{Incarnation, Message};
 use crate::replica::Replica;
+use crate::replica::links::PeerLinks;
+use crate::replica::rejoin::poll::RejoinState;
+use crate::replica::repair::catch_up::ReplicaFetcher;
 
 /// How often a follower tells its leader that it has the snapshot.
 const CONFIRM_TICKS: u64 = 10;
@@ -114,18 +117,25 @@ impl PageRequests {
     }
 }
 
+impl ReplicaFetcher {
+    pub(in crate::replica) fn confirm_snapshot(
+        &self,
+        links: &PeerLinks,
+        rejoin: &RejoinState,
+        cx: &mut Context,
+    ) {
+        if let Some(PendingSnapshot { sender, term: Some(term), .. }) = self.offer
+            && cx.ticks.is_multiple_of(CONFIRM_TICKS)
+            && rejoin.is_cleared()
+        {
+            links.send(sender, Message::HasSnapshot(term), cx);
+        }
+    }
+}
+
 impl Replica {
     /// Something long is arriving from `peer`, which may be a page that was asked for.
     pub fn await_copy(&mut self, peer: NodeId, cx: &Context) {
-        self.copier.requests.prolong(peer, cx.ticks);
-    }
-
-    pub(in crate::replica) fn confirm_snapshot(&self, cx: &mut Context) {
-        if let Some(PendingSnapshot { sender, term: Some(term), .. }) = self.copier.offer
-            && cx.ticks.is_multiple_of(CONFIRM_TICKS)
-            && self.rejoin.is_cleared()
-        {
-            self.send(sender, Message::HasSnapshot(term), cx);
-        }
+        self.fetcher.requests.prolong(peer, cx.ticks);
     }
 }

@@ -14,32 +14,45 @@ use tagline_log::NodeId;
 use crate::context::Context;
 use crate::peer::message::Message;
 use crate::replica::Replica;
+use crate::replica::disk_full::follower_watch::FollowerWatch;
+use crate::replica::links::PeerLinks;
+use crate::replica::log::ReplicatedLog;
+use crate::replica::write::leader::Leadership;
 
 /// A copy that ends within this time is left to end. Fetching later is slower, and holds up readers.
 const SHORT_COPY_TICKS: u64 = 300;
 
-impl Replica {
+impl Leadership {
     /// Tells `follower`, which is copying a snapshot, if no majority can commit without such followers.
-    pub(crate) fn tell_if_awaited(&self, follower: NodeId, cx: &mut Context) {
-        let (Some(leadership), members) = (&self.leadership, &self.state.members) else { return };
-        let answers = |node| node == cx.me || !self.is_out_of_reach(node, cx);
+    pub(crate) fn tell_if_awaited(
+        &self,
+        follower: NodeId,
+        log: &ReplicatedLog,
+        links: &PeerLinks,
+        follower_watch: &FollowerWatch,
+        cx: &mut Context,
+    ) {
+        let members = &log.state.members;
+        let answers = |node| node == cx.me || !follower_watch.is_out_of_reach(node, cx);
         let is_needed = members.voters.contains(&follower)
             && members.is_quorum(answers)
-            && !members.is_quorum(|node| answers(node) && !leadership.steering.is_copying(node));
-        if is_needed && cx.store.is_whole(self.shard)
-            || self.is_backfilling() && (is_needed || self.may_salvage_from(follower, cx))
+            && !members.is_quorum(|node| answers(node) && !self.reconciler.is_copying(node));
+        if is_needed && cx.store.is_whole(log.shard)
+            || log.is_backfilling() && (is_needed || log.may_salvage_from(follower, cx))
         {
-            self.send(follower, Message::Awaited(leadership.term), cx);
+            links.send(follower, Message::Awaited(self.term), cx);
         }
     }
+}
 
+impl Replica {
     pub(crate) fn handle_awaited(&mut self, term: u64, cx: &mut Context) {
-        let Some(offer) = &self.copier.offer else { return };
+        let Some(offer) = &self.fetcher.offer else { return };
         if offer.term == Some(term)
             && cx.ticks >= offer.since_tick + SHORT_COPY_TICKS
             && self.may_defer_copy()
         {
-            self.defer_copy(cx);
+            self.fetcher.defer_copy(&mut self.log, &mut self.backfill, cx);
         }
     }
 }

@@ -14,6 +14,7 @@ use tagline_log::{Halt, NodeId, Route};
 use crate::context::Context;
 use crate::peer::message::{Incarnation, Message, PeerMessage};
 use crate::replica::Replica;
+use crate::replica::links::PeerLinks;
 
 /// The least time between two rises of a count.
 const RISE_TICKS: u64 = 10;
@@ -49,10 +50,10 @@ impl Count {
     }
 }
 
-impl Replica {
+impl PeerLinks {
     /// Puts the counts in a message that is about to leave.
     pub(crate) fn fill_counts(&self, to: NodeId, letter: &mut PeerMessage) {
-        let Some(Count { own, heard, .. }) = self.rejoin.continuity.counts.0.get(&to) else {
+        let Some(Count { own, heard, .. }) = self.counts.0.get(&to) else {
             return;
         };
         let echo = heard.iter().rfind(|&&(incarnation, _)| Some(incarnation) == letter.to);
@@ -67,8 +68,8 @@ impl Replica {
         letter: &PeerMessage,
         cx: &mut Context,
     ) -> bool {
-        let count = self.rejoin.continuity.counts.0.entry(from).or_default();
-        let is_echoed = letter.to == Some(self.rejoin.incarnation) && letter.echo == count.own;
+        let count = self.counts.0.entry(from).or_default();
+        let is_echoed = letter.to == Some(self.incarnation) && letter.echo == count.own;
         if is_echoed && cx.ticks >= count.rose_at_tick + RISE_TICKS {
             (count.own, count.rose_at_tick) = (count.own + 1, cx.ticks);
         }
@@ -81,17 +82,19 @@ impl Replica {
 
     /// Whether `message` echoes a count that this replica does not remember sending.
     pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage) -> bool {
-        let own = self.rejoin.continuity.counts.0.get(&from).map_or(0, |count| count.own);
-        letter.to == Some(self.rejoin.incarnation) && letter.echo > own
+        let own = self.counts.0.get(&from).map_or(0, |count| count.own);
+        letter.to == Some(self.incarnation) && letter.echo > own
     }
+}
 
+impl Replica {
     /// Returns like a replica on an old disk. A leader may also have written entries in place of those
     /// that it has forgotten, with the same term and index. Raft would keep them, so it is copied anew.
     pub fn handle_rewind(&mut self, cx: &mut Context) {
-        let (end, committed) = (self.log_end(), self.raft.raft.raft_log.committed);
-        if self.peers(cx).is_empty() {
+        let (end, committed) = (self.log.end(), self.log.committed());
+        if self.log.peers(cx).is_empty() {
             return;
-        } else if end.term == self.rejoin.continuity.last_led_term && end.index > committed {
+        } else if end.term == self.history.last_led_term() && end.index > committed {
             self.halt(Halt::Diverged { index: committed + 1 }, cx);
         }
         // The random generator has gone back too.
