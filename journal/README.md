@@ -238,6 +238,7 @@ These pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 - [oracle.md](oracle.md): checking every answer at two million events a second
 - [fleet-load.md](fleet-load.md): measuring with the clients and settings that a user has
 - [audit.md](audit.md): every promise, checked from outside
+- [marathon.md](marathon.md): one seeded run of all features against each other, and its short form
 - [admitted-limits.md](admitted-limits.md): what has become of each limit that the documents admitted at `76aff74`
 - [unreleased-work.md](unreleased-work.md): the features that were taken out before the bugs of that commit were fixed
 - [what-the-fixes-cost.md](what-the-fixes-cost.md): speed and recovery before and after those fixes

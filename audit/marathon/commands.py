@@ -1,5 +1,7 @@
 """What the marathon's operator does. None of it may change an answer."""
 
+import contextlib
+import itertools
 import json
 import os
 import random
@@ -9,16 +11,18 @@ import subprocess
 import time
 from typing import Any
 
-from ..cluster import Hang, LocalCluster, running, wait_for
+from ..cluster import Hang, LocalCluster
 from ..partitioners import HASHES
-from .judge import SQL_JOBS, Restore
+from .judge import Restore
+from .queries import EDITED_JOBS, FIRST_JOBS, script
+from .schemas import FORMATS, Registry
 from .sinks import TABLES, Sinks
 from .traffic import Traffic
 
 ROUTINE = ("rescale_billing", "repartition_billing", "rescale_sql", "upgrade_billing", "restart_job", "remake_sink", "add_shard", "move_partition",
-           "init_again", "back_up")  # These are made beside faults.
-DISRUPTIVE = ("restore", "recover", "upgrade_cluster")  # These bring their own.
-OLD_FORMAT = {"TAGLINE_NEWEST_FORMAT": "21"}
+           "init_again", "back_up", "replace_sql", "change_schemas", "change_output_format")  # These are made beside faults.
+ONLY_WHEN_UPGRADED = ("repartition_billing", "replace_sql", "change_schemas", "change_output_format")
+DISRUPTIVE = ("restore", "recover")  # These bring their own.
 NO_RESCALE = ("cannot be rescaled: it can have",)
 MOST_SHARDS, MOST_PARTITIONS = 7, 9
 
@@ -27,6 +31,11 @@ class Operator:
     def __init__(self, cluster: LocalCluster, traffic: Traffic, sinks: Sinks, seed: int) -> None:
         self.cluster, self.traffic, self.sinks, self.random = cluster, traffic, sinks, random.Random(seed)
         self.restores: list[Restore] = []
+        self.sql_jobs: list[str] = list(FIRST_JOBS)
+        self.replaceable_jobs: list[str] = list(EDITED_JOBS)
+        self.standbys, self.edition = seed % 2, 0
+        self._registry, self._schemas_version = Registry(cluster.address), 0
+        self._output_formats = itertools.cycle(self.random.sample(FORMATS[1:], 2) + [FORMATS[0]])
         self._backups = cluster.folder.with_name("backups")
 
     def _linger(self, seconds: float) -> None:
@@ -48,13 +57,40 @@ class Operator:
         return self._rescale("billing", "--input-partitions", partitions, "--param", f"partitioner={self.random.choice(sorted(HASHES))}")
 
     def rescale_sql(self) -> list[str]:
-        return [job for job in self.random.sample(SQL_JOBS, 4) if self._rescale(job, "--tasks", self.random.randint(3, 11))]
+        return [job for job in self.random.sample(self.sql_jobs, 4) if self._rescale(job, "--tasks", self.random.randint(3, 11))]
 
     def upgrade_billing(self) -> None:
         self.cluster.insist("job", "upgrade", "billing", "--param", f"history={self.random.randint(1, 2000)}ms", "--wait", "30s")
 
+    def change_output_format(self) -> str:
+        self.cluster.insist("job", "upgrade", "billing", "--param", f"output-format={(format_ := next(self._output_formats))}", "--wait", "30s")
+        return format_
+
+    def change_schemas(self) -> None:
+        self._schemas_version += 1
+        self.traffic.encoders = self._registry.register(self._schemas_version)
+
+    def _next_edition(self) -> tuple[list[str], str]:
+        self.edition += 1
+        jobs = sorted({"picked", *self.random.sample(self.replaceable_jobs, 3)})
+        return jobs, script(jobs, self.edition, self.standbys)
+
+    def replace_sql(self) -> list[str]:
+        """Without --allow-drop, so all state must be kept."""
+        jobs, text = self._next_edition()
+        self.cluster.insist("sql", "--replace", input=text)
+        return jobs
+
+    def _interrupt_replacement(self) -> str:
+        """Returns its script."""
+        _, text = self._next_edition()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            line = [self.cluster.program, "sql", "--replace", "--cluster", self.cluster.address]
+            subprocess.run(line, input=text, text=True, capture_output=True, check=False, timeout=self.random.uniform(0.1, 1))
+        return text
+
     def restart_job(self) -> None:
-        job = self.random.choice(["billing", *SQL_JOBS])
+        job = self.random.choice(["billing", *self.sql_jobs])
         self.cluster.insist("job", "stop", job)
         self._linger(5)
         self.cluster.insist("job", "start", "billing" if job == "billing" else "sql", "--name", job)
@@ -69,10 +105,16 @@ class Operator:
             self.cluster.insist("shard", "add")
         self.cluster.insist("shard", "rebalance")
 
-    def move_partition(self) -> bool:
-        stream, shard = self.random.choice(["prices", "prices", "shops", "totals", "charges", "orders"]), self.random.choice(self.cluster.status()["shards"][1:])
-        words = ["shard", "move", "--stream", stream, "--partition", self.random.randrange(self.cluster.widths()[stream]), "--to", shard["id"]]
-        return bool(self.cluster.insist(*words, unless=["already", "nothing can return"]).returncode == 0)
+    def move_partition(self) -> str | bool:
+        """A partition cannot go to a shard on which it has been, so this tries several."""
+        streams = ["prices", "prices", "shops", "totals", "charges", "orders"]
+        streams += ["adjustments", "transfers", "entries", "entries", "beats", "picked"] if self.traffic.is_upgraded else []
+        widths, shards = self.cluster.widths(), self.cluster.status()["shards"][1:]
+        for stream in self.random.choices(streams, k=8):
+            words = ["shard", "move", "--stream", stream, "--partition", self.random.randrange(widths[stream]), "--to", self.random.choice(shards)["id"]]
+            if self.cluster.insist(*words, unless=["already", "nothing can return"]).returncode == 0:
+                return stream
+        return False
 
     def init_again(self) -> bool:
         """It may be refused, and must never create a second cluster."""
@@ -89,12 +131,15 @@ class Operator:
         return json.loads(done.stdout)
 
     def restore(self) -> str:
-        """Takes a backup, perhaps in the middle of a rescale, goes on, restores it, and sends the later input again."""
+        """Takes a backup, perhaps in the middle of a rescale or a replacement, goes on, restores it, and sends the later input again."""
         cluster, began, restored = self.cluster, time.time(), self.cluster.folder.with_name("restored")
-        rescale = ["job", "rescale", self.random.choice(["billing", self.random.choice(SQL_JOBS)]), "--tasks", self.random.randint(5, 11), "--wait"]
+        rescale = ["job", "rescale", self.random.choice(["billing", self.random.choice(self.sql_jobs)]), "--tasks", self.random.randint(5, 11), "--wait"]
         cluster.command(*rescale, "0s")
-        self._linger(1)
+        replacement = self._interrupt_replacement() if self.traffic.is_upgraded else None
+        self._linger(0.5)
         self.back_up()
+        if self.traffic.is_upgraded:
+            self.change_schemas()  # The restore loses these.
         cluster.signal([f"node-{self.random.randint(1, cluster.nodes)}"], signal.SIGKILL)
         time.sleep(4)
         with self.traffic.pause:
@@ -112,8 +157,12 @@ class Operator:
             if "--shards" in cluster.options:  # The new cluster was founded with all that the old one had been given.
                 del cluster.options[(at := cluster.options.index("--shards")) : at + 2]
             cluster.start()
+            if self.traffic.is_upgraded:
+                self.traffic.encoders = self._registry.register(self._schemas_version)
             undone = self.traffic.send_again(ends)
         self.sinks.follow_restore()
+        if replacement:
+            cluster.insist("sql", "--replace", input=replacement)
         cluster.insist(*rescale, "30s", unless=NO_RESCALE)
         return f"{undone} records were sent again"
 
@@ -132,30 +181,3 @@ class Operator:
             start(gone)
             cluster.insist("wait", "--timeout", "30s")
         return f"without {gone}"
-
-    def upgrade_cluster(self) -> bool:
-        """Restarts processes with the new format, some with the old one again, and all with the new. One is killed during `upgrade finish`."""
-        cluster, pids = self.cluster, self.cluster.children()
-        if not OLD_FORMAT.items() <= cluster.environment.items():
-            return False
-        old, new = cluster.environment, {name: value for name, value in cluster.environment.items() if name not in OLD_FORMAT}
-        with cluster.dead(), cluster.by_hand() as start:
-
-            def restart(name: str, how: int) -> None:
-                os.kill(pids[name], how)
-                wait_for(f"{name} to stop", lambda: not running(pids[name]))
-                pids[name] = start(name).pid
-                cluster.insist("wait", "--timeout", "30s")
-
-            for cluster.environment, count in ((new, 3), (old, 3), (new, len(pids))):
-                for name in self.random.sample(sorted(pids), count):
-                    restart(name, self.random.choice([signal.SIGTERM, signal.SIGKILL]))
-            with subprocess.Popen([cluster.program, "upgrade", "finish", "--cluster", cluster.address], stdout=subprocess.DEVNULL):
-                self._linger(0.1)
-                restart(f"node-{self.random.randint(1, cluster.nodes)}", signal.SIGKILL)
-            cluster.insist("upgrade", "finish")
-            time.sleep(2)
-            cluster.up.kill()
-        cluster.up.wait()
-        cluster.start()
-        return True

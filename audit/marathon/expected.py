@@ -4,9 +4,13 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from .traffic import LAST_ID, Fields, Record
+from .schemas import Fields
+from .tellers import LIBRARIES
+from .traffic import LAST_ID, Record
 
 SPEND_FIELDS = ("bids", "impressions", "clicks", "spend")
+# These depend on timing, or are prose. `opened` decides which rows of `picked` are in one of `bars`, and is judged by that.
+UNFORESEEN = {"charges": ("seq", "total"), "rejects": ("error",), "entries": ("transaction",), "beats": ("opened",), "picked": ("opened", "edition")}
 
 
 def latest(changes: Iterable[tuple[str | None, Fields | None]]) -> list[Fields]:
@@ -29,7 +33,24 @@ def added_up(spend: Iterable[Fields]) -> list[Fields]:
     return [{"advertiser": advertiser, "window_start": start, **counts} for (advertiser, start), counts in sums.items()]
 
 
-def _billing(sent: dict[str, list[Fields]]) -> dict[str, list[Fields]]:
+def _adjustments(records: list[Record]) -> tuple[list[Fields], list[Fields]]:
+    """Those that become rows of `charges`, and the places of those that are rejected. No click is large enough to decide that."""
+    amounts: dict[tuple[str, str], int] = {}
+    totals: Counter[str] = Counter()
+    rows, rejects = [], []
+    for record in records:
+        if record.stream == "adjustments" and (it := record.value):
+            id_ = it["advertiser"], it["adjustment_id"]
+            if id_ not in amounts and totals[it["advertiser"]] + it["amount"] >= 0:
+                amounts[id_] = it["amount"]
+                totals[it["advertiser"]] += it["amount"]
+                rows.append(it)
+            elif amounts.get(id_) != it["amount"]:
+                rejects.append({"stream": record.stream, "partition": record.partition, "offset": record.offset})
+    return rows, rejects
+
+
+def _billing(sent: dict[str, list[Fields]], records: list[Record]) -> dict[str, list[Fields]]:
     impressions = {it["impression_id"]: it for it in sent["impressions"]}
     charges, unbilled = [], []
     for id_, (first, *repeats) in grouped(sent["clicks"], "impression_id").items():
@@ -37,8 +58,10 @@ def _billing(sent: dict[str, list[Fields]]) -> dict[str, list[Fields]]:
         unbilled += [click | {"reason": "duplicate"} for click in repeats]
     counted = [(it, {stream: 1}) for stream in ("bids", "impressions") for it in sent[stream]] + [(it, {"clicks": 1, "spend": it["amount"]}) for it in charges]
     spend = added_up({"advertiser": it["advertiser"], "window_start": it["ts"] - it["ts"] % 60_000, **counts} for it, counts in counted)
+    adjustments, rejects = _adjustments(records)
+    charges += adjustments
     totals = [{"advertiser": name, "clicks": len(own), "amount": sum(it["amount"] for it in own)} for name, own in grouped(charges, "advertiser").items()]
-    return {"charges": charges, "unbilled": unbilled, "spend": spend, "totals": totals}
+    return {"charges": charges, "unbilled": unbilled, "spend": spend, "rejects": rejects, "totals": totals}
 
 
 def _cents(rows: Iterable[Fields]) -> int:
@@ -62,8 +85,23 @@ def _visits(orders: list[Fields]) -> Iterator[Fields]:
             yield {"buyer": buyer, "first_ms": own[0]["ms"], "last_ms": own[-1]["ms"], "cents": _cents(own)}
 
 
+def _chain(orders: list[Fields]) -> dict[str, list[Fields]]:
+    seconds = grouped((it | {"window": (it["shop"], it["ms"] // 1000)} for it in orders), "window")
+    beats = [{"shop": shop, "first_ms": min(it["ms"] for it in own), "cents": _cents(own)} for (shop, _), own in seconds.items()]
+    picked = [it for it in beats if it["cents"] % 5 != 1]
+    windows = grouped((it | {"window": (it["shop"], it["first_ms"] // 4000)} for it in picked), "window")
+    bars = [{"shop": shop, "first_ms": min(it["first_ms"] for it in own), "beats": len(own), "cents": _cents(own)} for (shop, _), own in windows.items()]
+    return {"beats": beats, "picked": picked, "bars": bars}
+
+
+def _bank(transfers: list[Fields]) -> dict[str, list[Fields]]:
+    entries = [{"id": it["id"], "account": it[side], "cents": sign * it["cents"], "library": library}
+               for it in transfers for side, sign in (("payer", -1), ("payee", 1)) for library in LIBRARIES]
+    return {"entries": entries, "balances": [{"account": name, "entries": len(own), "cents": _cents(own)} for name, own in grouped(entries, "account").items()]}
+
+
 def results(records: list[Record]) -> dict[str, list[Fields]]:
-    """Each output's rows, in any order. Charges lack `seq` and `total`, which depend on that order."""
+    """Each output's rows, in any order. They lack the fields that `UNFORESEEN` names."""
     sent = defaultdict(list)
     for record in records:
         if record.value and "heartbeat" not in record.value and record.value.get("id") != LAST_ID:
@@ -71,7 +109,7 @@ def results(records: list[Record]) -> dict[str, list[Fields]]:
     orders, paid_ms, cities = sent["orders"], {it["id"]: it["ms"] for it in sent["payments"]}, {it["shop"]: it["city"] for it in sent["shops"]}
     prices = latest((it.key, it.value) for it in records if it.stream == "prices")
     largest = (it for own in grouped(orders, "shop").values() for it in sorted(own, key=lambda it: it["cents"])[-3:])
-    return _billing(sent) | {
+    return _billing(sent, records) | _chain(orders) | _bank(sent["transfers"]) | {
         "prices": prices,
         "shelves": [{"shelf": shelf, "items": len(own), "cents": _cents(own), "least_cents": min(it["cents"] for it in own)}
                     for shelf, own in grouped(prices, "shelf").items()],

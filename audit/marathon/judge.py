@@ -1,5 +1,6 @@
 """The marathon's verdict. Nothing excuses a row that is missing, doubled or different."""
 
+import itertools
 import json
 from collections import Counter
 from collections.abc import Iterable, Iterator
@@ -7,13 +8,15 @@ from dataclasses import dataclass
 from typing import Any
 
 from . import expected
+from .queries import FIRST_JOBS, LATER_JOBS
 from .readers import Reading, Row
-from .traffic import LAST_ID, Fields, Record
+from .schemas import FORMATS, TEXTS_AND_NUMBERS, Fields
+from .tellers import LIBRARIES, Transaction
+from .traffic import LAST_ID, Record
 
-SQL_JOBS = ("totals", "shelves", "hops", "visits", "prompt", "unpaid", "largest", "newcomers", "located")
-COMPACTED = ("prices", "totals", "shelves", "unpaid", "largest")
-FOLLOWED = ("charges", "unbilled", "spend", "prices", *SQL_JOBS)
-INPUTS = ("bids", "impressions", "clicks", "orders", "payments")
+COMPACTED = ("prices", "totals", "shelves", "unpaid", "largest", "balances")
+FIRST_FOLLOWED, LATER_FOLLOWED = ("charges", "unbilled", "spend", "rejects", "prices", *FIRST_JOBS), ("entries", *LATER_JOBS)
+INPUTS = (*TEXTS_AND_NUMBERS, "transfers")
 Findings = Iterator[tuple[str, str]]
 
 
@@ -33,6 +36,11 @@ class Evidence:
     tables: dict[str, list[Fields]]
     lookups: list[tuple[float, int, Row, Fields]]
     restores: list[Restore]
+    transactions: dict[str, Transaction]
+    formats: Counter[tuple[str, str]]  # how many records each stream has in each format
+    edition: int  # of the job `picked`, in the end
+    spells: list[tuple[str, float, float]]  # each time of full disks or of two releases
+    wanted: dict[str, list[Fields]]
 
     def is_undone(self, place: tuple[str, int], offset: int) -> bool:
         return any(it.ends.get(place, 0) <= offset < it.next_offset for it in self.restores)
@@ -50,8 +58,8 @@ def _compare(promise: str, what: str, wanted: Iterable[Any], got: Iterable[Any])
         yield promise, f"{what}: of {want.total()} rows, {missing.total()} are missing, as {list(missing)[:3]}; {extra.total()} are extra, as {list(extra)[:3]}"
 
 
-def _inputs(evidence: Evidence) -> Findings:
-    for stream in (*INPUTS, "prices"):
+def inputs(evidence: Evidence, streams: Iterable[str] = INPUTS) -> Findings:
+    for stream in streams:
         sent = {(it.partition, it.offset): (it.key, it.value) for it in evidence.records if it.stream == stream}
         stored = {(partition, offset): (key, value) for (name, partition), rows in evidence.final.items() if name == stream for offset, key, value in rows}
         if stream in COMPACTED:
@@ -62,18 +70,53 @@ def _inputs(evidence: Evidence) -> Findings:
             yield from _compare("what is acknowledged is stored once", stream, sent.items(), stored.items())
 
 
-def _results(evidence: Evidence) -> Findings:
-    for stream, wanted in expected.results(evidence.records).items():
-        got = [row for row in values(evidence.final, stream) if row.get("id") != LAST_ID and "last" not in row.values()]
-        if stream == "charges":
-            got = [{name: value for name, value in row.items() if name not in ("seq", "total")} for row in got]
-        yield from _compare(f"exactly once in {stream}", stream, wanted, expected.added_up(got) if stream == "spend" else got)
+def results(evidence: Evidence, streams: Iterable[str] = ()) -> Findings:
+    for stream in streams or evidence.wanted:
+        got = [{name: value for name, value in row.items() if name not in expected.UNFORESEEN.get(stream, ())}
+               for row in values(evidence.final, stream) if row.get("id") != LAST_ID and "last" not in row.values()]
+        yield from _compare(f"exactly once in {stream}", stream, evidence.wanted[stream], expected.added_up(got) if stream == "spend" else got)
+
+
+def rejects(evidence: Evidence) -> Findings:
     for (stream, _), rows in evidence.final.items():
-        if stream.endswith("rejects") and rows:
+        if stream.endswith("rejects") and stream not in evidence.wanted and rows:
             yield "valid input is not rejected", f"{stream} has {len(rows)} rows, as {rows[0]}"
 
 
-def _ledgers(evidence: Evidence) -> Findings:
+def transactions(evidence: Evidence) -> Findings:
+    sizes = Counter(row["transaction"] for row in values(evidence.final, "entries"))
+    for label, it in evidence.transactions.items():
+        if sizes[label] not in (0, it.entries):
+            yield "a transaction is atomic", f"{label} has {sizes[label]} entries: {it}"
+        may_be_undone = any(it.began <= restore.ended and restore.began <= it.ended for restore in evidence.restores)
+        if it.outcome == "committed" and not sizes[label] and not may_be_undone:
+            yield "a committed transaction stays", f"{label} is gone: {it}"
+    for label in {row["transaction"] for reading in (evidence.live, evidence.final) for row in values(reading, "entries")}:
+        if evidence.transactions[label].outcome == "aborted":
+            yield "an aborted transaction is never read", f"{label}: {evidence.transactions[label]}"
+
+
+def editions(evidence: Evidence) -> Findings:
+    lasts = []
+    for (stream, partition), rows in evidence.final.items():
+        if stream == "picked" and (seen := [value["edition"] for _, _, value in rows if value]):
+            lasts.append(seen[-1])
+            if seen != sorted(seen):
+                yield "a replaced job's rows come first", f"picked/{partition} has the editions {[edition for edition, _ in itertools.groupby(seen)]}"
+    if max(lasts, default=None) != evidence.edition:
+        yield "a replacement takes effect", f"the partitions of picked end with the editions {lasts}, and not with {evidence.edition}"
+
+
+def coverage(evidence: Evidence) -> Findings:
+    for stream, format_ in itertools.product(TEXTS_AND_NUMBERS, FORMATS):
+        if not evidence.formats[stream, format_] and stream not in COMPACTED:
+            yield "coverage", f"{stream} has no {format_}"
+    for library, outcome in itertools.product(LIBRARIES, ("committed", "aborted")):
+        if not any(label.startswith(library) and it.outcome == outcome for label, it in evidence.transactions.items()):
+            yield "coverage", f"{library} has {outcome} no transaction"
+
+
+def ledgers(evidence: Evidence) -> Findings:
     accounts = set()
     for advertiser, charges in expected.grouped(values(evidence.final, "charges"), "advertiser").items():
         total = 0
@@ -90,7 +133,7 @@ def _ledgers(evidence: Evidence) -> Findings:
             yield "a lookup has only what is committed", f"{advertiser_} never had {account}"
 
 
-def _first_reading(evidence: Evidence) -> Findings:
+def first_reading(evidence: Evidence) -> Findings:
     kept = {place: [row for row in rows if not evidence.is_undone(place, row[0])] for place, rows in evidence.live.items()}
     for place, rows in kept.items():
         if (offsets := [row[0] for row in rows]) != sorted(set(offsets)):
@@ -104,13 +147,16 @@ def _first_reading(evidence: Evidence) -> Findings:
         yield from _compare("compaction keeps each key's last record", stream, values(kept, stream), values(evidence.final, stream))
 
 
-def _tables(evidence: Evidence) -> Findings:
+def tables(evidence: Evidence) -> Findings:
     for table, rows in evidence.tables.items():
         placed = [(value or {}) | {"_partition": partition, "_offset": offset}
                   for (name, partition), own in evidence.final.items() if name == table for offset, _, value in own]
         yield from _compare("a sink writes each record once", table, values(evidence.final, table) if table in COMPACTED else placed, rows)
 
 
+PARTS = (inputs, results, rejects, transactions, editions, ledgers, first_reading, tables, coverage)
+
+
 def judge(evidence: Evidence) -> list[tuple[str, str]]:
     """Every (promise, what is wrong)."""
-    return [finding for part in (_inputs, _results, _ledgers, _first_reading, _tables) for finding in part(evidence)]
+    return [finding for part in PARTS for finding in part(evidence)]

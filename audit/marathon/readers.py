@@ -8,6 +8,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from collections import Counter
 from collections.abc import Iterable
 from typing import Any
 
@@ -16,7 +17,7 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, TopicPartiti
 from ..clients import settings
 from ..cluster import Hang
 from ..history import History
-from .traffic import PATIENCE_S, Fields
+from .schemas import PATIENCE_S, Fields, Registry
 
 Row = tuple[int, str | None, Fields | None]  # an offset, a key and a value
 Reading = dict[tuple[str, int], list[Row]]
@@ -30,12 +31,16 @@ def _subscribe(address: str, widths: dict[str, int], streams: Iterable[str]) -> 
     return consumer, reading
 
 
-def _row(message: Any) -> Row:
-    return message.offset(), message.key() and message.key().decode(), json.loads(message.value() or "null")
+def _row(message: Any, registry: Registry) -> tuple[str, Row]:
+    format_, value = registry.decode(message.value())
+    return format_, (message.offset(), message.key() and message.key().decode(), value)
 
 
-def read_all(address: str, widths: dict[str, int], streams: Iterable[str]) -> Reading:
-    consumer, reading = _subscribe(address, widths, streams)
+def read_all(address: str, widths: dict[str, int]) -> tuple[Reading, Counter[tuple[str, str]]]:
+    """Also gives each stream's number of records in each format. Every schema is fetched anew."""
+    consumer, reading = _subscribe(address, widths, widths)
+    registry = Registry(address)
+    formats: Counter[tuple[str, str]] = Counter()
     unfinished, deadline = set(reading), time.time() + PATIENCE_S
     with contextlib.closing(consumer):
         while unfinished:
@@ -43,10 +48,12 @@ def read_all(address: str, widths: dict[str, int], streams: Iterable[str]) -> Re
                 raise Hang(f"{sorted(unfinished)} could not be read to their ends")
             for message in consumer.consume(5000, 0.1):
                 if not message.error():
-                    reading[message.topic(), message.partition()].append(_row(message))
+                    format_, row = _row(message, registry)
+                    reading[message.topic(), message.partition()].append(row)
+                    formats[message.topic(), format_] += 1
                 elif message.error().code() == KafkaError._PARTITION_EOF:
                     unfinished.discard((message.topic(), message.partition()))
-    return reading
+    return reading, formats
 
 
 class Follower(threading.Thread):
@@ -55,14 +62,14 @@ class Follower(threading.Thread):
     def __init__(self, address: str, history: History, widths: dict[str, int], streams: Iterable[str]) -> None:
         super().__init__(daemon=True)
         self._consumer, self.reading = _subscribe(address, widths, streams)
-        self._history = history
+        self._history, self._registry = history, Registry(address)
         self.last_charge: tuple[int, Row] | None = None
 
     def run(self) -> None:
         while True:
             for message in self._consumer.consume(2000, 0.02):
                 if not message.error():
-                    self.reading[message.topic(), message.partition()].append(row := _row(message))
+                    self.reading[message.topic(), message.partition()].append(row := _row(message, self._registry)[1])
                     if message.topic() == "charges":
                         self.last_charge = message.partition(), row
                 elif message.error().code() != KafkaError._PARTITION_EOF:

@@ -5,14 +5,15 @@ import sys
 from pathlib import Path
 
 from ..cluster import Cluster, wait_for
-from .traffic import Fields
+from .schemas import Fields
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[2] / "tests" / folder) for folder in ("harness", "postgres")]
 from servers import Postgres
 
+CHARGE = "click_id text, impression_id text, adjustment_id text, advertiser text, amount bigint, seq bigint, total bigint, ts bigint"
 # Each stream's table, and its key. `charges` has no unique index, so that Postgres accepts a row that comes twice.
 TABLES = {
-    "charges": ("click_id text, impression_id text, advertiser text, amount bigint, seq bigint, total bigint, ts bigint, _partition int, _offset bigint", None),
+    "charges": (f"{CHARGE}, _partition int, _offset bigint", None),
     "prices": ("item text PRIMARY KEY, shelf bigint, cents bigint, note text", "item"),
     "totals": ("advertiser text PRIMARY KEY, clicks bigint, amount bigint", "advertiser"),
 }
@@ -32,7 +33,8 @@ class Sinks:
                              "--tasks", tasks, "--rewind", REWIND, *key)
 
     def rows(self, table: str) -> list[Fields]:
-        return [row for (row,) in self.postgres.sql(f"SELECT to_json(it) FROM {table} it")]
+        """Columns that are null or empty are left out."""
+        return [{name: value for name, value in row.items() if value not in (None, "")} for (row,) in self.postgres.sql(f"SELECT to_json(it) FROM {table} it")]
 
     def follow_restore(self) -> None:
         """Does as docs/sinks.md says, once every task has stopped."""

@@ -5,6 +5,7 @@ import json
 import random
 import threading
 import time
+import zlib
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,12 +13,14 @@ from confluent_kafka import Producer
 
 from ..clients import settings
 from ..history import EVENTS, History
+from .schemas import PATIENCE_S, Encoder, Fields
 
-Fields = dict[str, Any]
+PARTITIONS = 4  # of each stream, at first
 SHOPS = 20
 ATTRIBUTION_MS = 5000
 LAST_ID = -1  # of the orders and payments that close all windows, which no result is judged by
-PATIENCE_S = 120
+DEPOSIT, OVERDRAFT = 10**12, -(10**15)  # Each is far beyond all of an advertiser's clicks and refunds.
+CLOSING_S = 10
 
 
 @dataclass(slots=True)
@@ -25,6 +28,7 @@ class Record:
     stream: str
     key: str
     value: Fields | None
+    sent: float
     partition: int = -1
     offset: int | None = None  # once it is acknowledged
 
@@ -33,11 +37,13 @@ class Traffic(threading.Thread):
     def __init__(self, address: str, history: History, seed: int, rate: int) -> None:
         super().__init__(daemon=True)
         self.records: list[Record] = []
-        self.is_mixed = False  # until then it sends only what the last release can bill
+        self.is_upgraded = False  # until then it sends only what the last release can take
+        self.encoders: dict[str, list[Encoder]] = {}
         self.pause = threading.Lock()
         self._address, self._history, self._random, self._rate = address, history, random.Random(seed), rate
         self._later: list[tuple[float, str, str, str]] = []
         self._next_offsets: dict[tuple[str, int], int] = {}
+        self._adjustments: dict[str, list[Fields]] = {}
         self._number, self._is_over = 0, False
         self._connect()
 
@@ -47,7 +53,11 @@ class Traffic(threading.Thread):
         self._producers = [Producer(common | {"compression.type": codec}) for codec in ("lz4", "zstd", "none")]
 
     def send(self, stream: str, key: str, value: Fields | None, partition: int = -1) -> None:
-        record = Record(stream, key, value)
+        record = Record(stream, key, value, time.time())
+        if stream == "adjustments":
+            partition = zlib.crc32(key.encode()) % PARTITIONS  # so that an advertiser's stay in order when the stream gains partitions
+        is_event = value and "heartbeat" not in value
+        encode: Any = self._random.choice([json.dumps, *(self.encoders.get(stream, ()) if is_event else ())])
 
         def answered(error: Any, message: Any) -> None:
             if error:
@@ -59,7 +69,7 @@ class Traffic(threading.Thread):
                 self._next_offsets[stream, record.partition] = record.offset + 1
 
         self.records.append(record)
-        self._producers[len(stream) % 3].produce(stream, json.dumps(value) if value else None, key, partition, answered)
+        self._producers[len(stream) % 3].produce(stream, encode(value) if value else None, key, partition, answered)
 
     def _send_within(self, seconds: float, stream: str, key: str, value: Fields) -> None:
         heapq.heappush(self._later, (time.time() + seconds * self._random.random(), stream, key, json.dumps(value)))
@@ -72,7 +82,7 @@ class Traffic(threading.Thread):
         id_, advertiser, chance = f"i{self._number}", self._skewed("a", 300), self._random.random
 
         def key() -> str:
-            return str(chance()) if self.is_mixed and chance() < 0.5 else id_
+            return str(chance()) if chance() < 0.5 else id_
 
         self.send("bids", id_, {"bid_id": id_, "advertiser": advertiser, "price": 1, "ts": now_ms})
         self._send_within(1, "impressions", key(), {"impression_id": id_, "advertiser": advertiser, "cpc": 1 + self._number % 9973, "ts": now_ms})
@@ -90,6 +100,23 @@ class Traffic(threading.Thread):
         price = {"item": item, "shelf": self._random.randrange(30), "cents": self._number, "note": self._random.randbytes(100).hex()}
         self.send("prices", item, price if self._random.random() < 0.8 else None)
 
+    def _adjust(self, now_ms: int) -> None:
+        """An advertiser's first adjustment is a deposit. Then come refunds, repeats, repeats with another amount, and overdrafts."""
+        advertiser = self._skewed("a", 300)
+        earlier = self._adjustments.setdefault(advertiser, [])
+        new = {"adjustment_id": f"r{self._number}", "advertiser": advertiser, "amount": -self._random.randint(1, 9999), "ts": now_ms}
+        if earlier:
+            old = self._random.choice(earlier)
+            new = self._random.choices([new, old, old | {"amount": new["amount"]}, new | {"amount": OVERDRAFT}], [6, 2, 1, 1])[0]
+        else:
+            new["amount"] = DEPOSIT
+        earlier.append(new)
+        self.send("adjustments", advertiser, new)
+
+    def _transfer(self) -> None:
+        payer, payee = self._skewed("t", 500), self._skewed("t", 500)
+        self.send("transfers", payer, {"id": self._number, "payer": payer, "payee": payee, "cents": self._random.randint(1, 10**6)})
+
     def _send_due(self, until: float) -> None:
         while self._later and self._later[0][0] <= until:
             _, stream, key, value = heapq.heappop(self._later)
@@ -101,8 +128,10 @@ class Traffic(threading.Thread):
                 for _ in range(max(1, self._rate // 50)):
                     self._number += 1
                     self._advertise(int(time.time() * 1000))
-                    if self.is_mixed:
-                        self._trade(int(time.time() * 1000))
+                    self._trade(int(time.time() * 1000))
+                    if self.is_upgraded and self._number % 3 == 0:
+                        self._adjust(int(time.time() * 1000))
+                        self._transfer()
                 self._send_due(time.time())
                 for producer in self._producers:
                     producer.poll(0)
@@ -131,12 +160,18 @@ class Traffic(threading.Thread):
         self.join()
         self._send_due(float("inf"))
         self.flush()
-        time.sleep(8)  # An order counts as no later than when it was logged.
         self._connect()
-        now_ms = int(time.time() * 1000)
-        closing: dict[str, Fields] = {stream: {"heartbeat": True, "ts": now_ms + 600_000} for stream in EVENTS}
-        closing |= {"orders": {"id": LAST_ID, "shop": "last", "buyer": "last", "cents": 0, "ms": now_ms}, "payments": {"id": LAST_ID, "ms": now_ms}}
-        for stream, value in closing.items():
+
+        def close(stream: str, value: Fields) -> None:
             for partition in range(widths[stream]):
                 self.send(stream, "last", value, partition)
+
+        # An order counts as no later than when it was logged, and each job of a chain needs a row beyond its last window.
+        for _ in range(CLOSING_S):
+            time.sleep(1)
+            now_ms = int(time.time() * 1000)
+            close("orders", {"id": LAST_ID, "shop": "last", "buyer": "last", "cents": 0, "ms": now_ms})
+        close("payments", {"id": LAST_ID, "ms": now_ms})
+        for stream in EVENTS:
+            close(stream, {"heartbeat": True, "ts": now_ms + 600_000})
         self.flush()
