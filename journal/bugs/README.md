@@ -520,6 +520,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [Wide decimals could not be divided](wide-decimals-cannot-be-divided.md)
 - [On a starved machine, a very wide fetch cost the leader its lead every time](wide-fetch-unseats-its-leader.md)
+- [A followed registry's lagging server made billing reject clicks for good](lagging-registry-server-loses-clicks.md)
 - [Wide fetches killed a small node](wide-fetches-kill-a-small-node.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
 - [Workers did not learn that an upgrade was finished](window-is-written-twice-after-a-finished-upgrade.md)

@@ -7,6 +7,8 @@ use anyhow::{Context, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, Request, StatusCode, Uri, header};
 use hyper_util::rt::TokioIo;
@@ -68,14 +70,34 @@ impl Upstream {
 
     /// Asks all of its servers at once, and takes the first answer.
     pub(super) async fn get<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<Said<T>> {
+        Ok(futures::future::select_ok(self.ask_each(path)?).await?.0)
+    }
+
+    /// The same, but any server may be behind the others. So a denial counts only if it comes from all of them.
+    pub(super) async fn search<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<Said<T>> {
+        let (mut asks, mut denial) =
+            (FuturesUnordered::from_iter(self.ask_each(path)?), Ok(Said::Absent));
+        while let Some(said) = asks.next().await {
+            match said {
+                Ok(Said::Found(_)) => return said,
+                Ok(Said::Absent) => {}
+                Ok(Said::NoPath) | Err(_) => denial = denial.and(said),
+            }
+        }
+        denial
+    }
+
+    fn ask_each<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> anyhow::Result<Vec<impl Future<Output = anyhow::Result<Said<T>>> + Unpin>> {
         ensure!(!self.settings.urls.is_empty(), "the followed registry has no URL");
-        let ask = async |url: &String| {
+        let ask = |url| async move {
             let answer = timeout(PATIENCE, self.fetch(format!("{url}{path}"), None)).await;
             let said = answer.context("no answer").flatten().and_then(|it| understand(it.0, &it.1));
             said.with_context(|| format!("the schema registry at {url}"))
         };
-        let asks = Vec::from_iter(self.settings.urls.iter().map(|it| Box::pin(ask(it))));
-        Ok(futures::future::select_ok(asks).await?.0)
+        Ok(self.settings.urls.iter().map(|it| Box::pin(ask(it))).collect())
     }
 
     /// Tries its servers in turn. The inner error is a refusal.

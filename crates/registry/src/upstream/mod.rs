@@ -4,11 +4,12 @@
 
 mod http;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 use tagline_metadata::{FollowedRegistry, SchemaName};
@@ -48,6 +49,14 @@ struct FetchedReference {
     version: i32,
 }
 
+/// A schema, and all that it refers to.
+struct Found {
+    root: Fetched,
+    /// The id behind each reference's path.
+    ids: BTreeMap<String, u32>,
+    referenced: BTreeMap<u32, Fetched>,
+}
+
 #[derive(Deserialize)]
 struct Use {
     subject: String,
@@ -84,19 +93,18 @@ impl Follower {
         logged_ms: Option<u64>,
     ) -> anyhow::Result<Option<u32>> {
         let _turn = self.turns.acquire().await?;
-        let Some(mut root) = self.fetch_surely(&store.copy(), name, logged_ms).await? else {
-            return Ok(None);
-        };
+        let found = self.fetch_surely(&store.copy(), name, logged_ms).await?;
+        let Some(Found { mut root, ids, mut referenced }) = found else { return Ok(None) };
         let id = match name {
             SchemaName::Id(SchemaId::Id(id)) => *id,
             SchemaName::Id(SchemaId::Guid(guid)) => {
                 let guid = root.guid.insert(uuid::Uuid::from_bytes(*guid).to_string());
                 let path = format!("/schemas/guids/{guid}/ids");
-                let ids = self.expect::<Vec<Numbered>>(&path);
                 match root.id {
                     Some(id) => id,
                     None => {
-                        ids.await?.first().context("the followed registry gives a guid no id")?.id
+                        let ids = self.expect::<Vec<Numbered>>(&path).await?;
+                        ids.first().context("the followed registry gives a guid no id")?.id
                     }
                 }
             }
@@ -112,7 +120,9 @@ impl Follower {
         if let SchemaName::Latest(subject) = name {
             subjects.insert(subject.clone());
         }
-        let schemas = self.with_references(id, root).await?;
+        referenced.insert(id, root);
+        let schemas = referenced.into_iter().map(|(id, it)| Ok((id, it.into_schema(id, &ids)?)));
+        let schemas = schemas.collect::<anyhow::Result<_>>()?;
         let decide =
             move |contents: &Contents, _| Ok(((), changes(contents, &schemas, id, &subjects)));
         store.change(&Caller(None), decide).await?;
@@ -138,18 +148,19 @@ impl Follower {
             .context("the followed registry denies the schema that it has just registered")
     }
 
+    /// A copy is for good, so a schema of which a reference is missing counts as missing itself.
     async fn fetch_surely(
         &self,
         contents: &Contents,
         name: &SchemaName,
         logged_ms: Option<u64>,
-    ) -> anyhow::Result<Option<Fetched>> {
+    ) -> anyhow::Result<Option<Found>> {
         let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         let age =
             logged_ms.map_or(Duration::ZERO, |it| now.saturating_sub(Duration::from_millis(it)));
         let settled_by_age = Instant::now() + SETTLING_TIME.saturating_sub(age);
         let highest = contents.schemas.keys().next_back().copied().unwrap_or(u32::MAX);
-        let (path, doubtful) = match *name {
+        let (path, mut doubtful) = match *name {
             SchemaName::Id(SchemaId::Id(id)) if i32::try_from(id).is_err() => return Ok(None),
             SchemaName::Id(it @ SchemaId::Id(id)) => (
                 format!("/schemas/ids/{id}"),
@@ -162,8 +173,19 @@ impl Follower {
         };
         loop {
             let asked = Instant::now();
-            match self.upstream.get(&path).await? {
-                Said::Found(fetched) => return Ok(Some(fetched)),
+            // A damaged record must not have to wait for a server that is down.
+            let said = match (name, doubtful) {
+                (SchemaName::Id(_), None) => self.upstream.get(&path).await?,
+                _ => self.upstream.search(&path).await?,
+            };
+            match said {
+                Said::Found(root) => {
+                    if let found @ Some(_) = self.with_references(root).await? {
+                        return Ok(found);
+                    } else if let SchemaName::Id(id) = *name {
+                        doubtful = Some(id);
+                    }
+                }
                 Said::Absent => {}
                 // A registry that is older than guids has given out none.
                 Said::NoPath if matches!(name, SchemaName::Id(SchemaId::Guid(_))) => {
@@ -187,54 +209,49 @@ impl Follower {
     }
 
     async fn expect<T: serde::de::DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
-        match self.upstream.get(path).await? {
+        match self.upstream.search(path).await? {
             Said::Found(answer) => Ok(answer),
             Said::Absent | Said::NoPath => bail!("the followed registry has nothing at {path}"),
         }
     }
 
-    /// The schema and all that it refers to, by their ids. A reference that leads nowhere, or past the limit, is left
-    /// out. The schema then does not compile, and its records are rejected with that cause.
-    async fn with_references(
-        &self,
-        id: u32,
-        root: Fetched,
-    ) -> anyhow::Result<BTreeMap<u32, Schema>> {
-        let (mut pending, mut schemas, mut ids) =
-            (vec![(id, root)], BTreeMap::new(), BTreeMap::new());
-        while let Some((id, fetched)) = pending.pop() {
-            let mut references = Vec::new();
-            for FetchedReference { name, subject, version } in
-                fetched.references.clone().into_iter().flatten()
-            {
-                let path = version_path(&subject, version);
-                if !ids.contains_key(&path) && ids.len() < MAX_REFERENCES {
-                    let said = self.upstream.get::<Fetched>(&path).await?;
-                    ensure!(
-                        !matches!(said, Said::NoPath),
-                        "the followed registry does not know the path {path}"
-                    );
-                    let found = if let Said::Found(it) = said { it.id.zip(Some(it)) } else { None };
-                    ids.insert(path.clone(), found.as_ref().map(|it| it.0));
-                    pending.extend(found);
+    /// Gives none if a reference leads nowhere. One that is past the limit is left out. The schema then does not
+    /// compile, and its records are rejected with that cause.
+    async fn with_references(&self, root: Fetched) -> anyhow::Result<Option<Found>> {
+        let mut pending = root.references.clone().unwrap_or_default();
+        let (mut ids, mut referenced) = (BTreeMap::new(), BTreeMap::new());
+        while let Some(reference) = pending.pop().filter(|_| ids.len() < MAX_REFERENCES) {
+            let Entry::Vacant(unknown) = ids.entry(reference.path()) else { continue };
+            let path = unknown.key();
+            let fetched: Fetched = match self.upstream.search(path).await? {
+                Said::Found(fetched) => fetched,
+                Said::Absent => {
+                    tracing::warn!(path, "the followed registry lacks what a schema refers to");
+                    return Ok(None);
                 }
-                if let Some(&Some(id)) = ids.get(&path) {
-                    references.push(Reference {
-                        name,
-                        subject,
-                        version: version.unsigned_abs(),
-                        id,
-                    });
-                }
-            }
-            schemas.entry(id).or_insert(fetched.into_schema(id, references)?);
+                Said::NoPath => bail!("the followed registry does not know the path {path}"),
+            };
+            let id = fetched.id.context("the followed registry gives a version no id")?;
+            pending.extend(fetched.references.iter().flatten().cloned());
+            referenced.insert(*unknown.insert(id), fetched);
         }
-        Ok(schemas)
+        Ok(Some(Found { root, ids, referenced }))
+    }
+}
+
+impl FetchedReference {
+    fn path(&self) -> String {
+        version_path(&self.subject, self.version)
     }
 }
 
 impl Fetched {
-    fn into_schema(self, id: u32, references: Vec<Reference>) -> anyhow::Result<Schema> {
+    fn into_schema(self, id: u32, ids: &BTreeMap<String, u32>) -> anyhow::Result<Schema> {
+        let resolve = |it: FetchedReference| {
+            let (id, version) = (*ids.get(&it.path())?, it.version.unsigned_abs());
+            Some(Reference { name: it.name, subject: it.subject, version, id })
+        };
+        let references = self.references.into_iter().flatten().filter_map(resolve).collect();
         let format = match self.schema_type.as_deref() {
             None | Some("AVRO") => Format::Avro,
             Some("PROTOBUF") => Format::Protobuf,
