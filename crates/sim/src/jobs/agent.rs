@@ -180,7 +180,8 @@ impl Program for Agent {
                 let asker = Asker(self.last_asker);
                 self.open.insert(asker, (connection, id));
                 let request = decode(&body);
-                if matches!(request, Some(Request::Worker(_))) {
+                // A real node deals with these two before its agent notes the connection.
+                if !matches!(request, Some(Request::JobLatency(_) | Request::Lookup(_))) {
                     self.lines.insert(connection, asker);
                 }
                 match (request, controller) {
