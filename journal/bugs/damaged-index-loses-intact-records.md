@@ -7,9 +7,12 @@ Peers normally supply them again. If every replica has lost the index of the sam
 
 **Cause.** A slice's stamp, offset and place are written once, in the index. Each entry is packed as its difference from the one before, and a rewrite took a block or a section either whole or not at all.
 
-**Fix.** From format 22, each table ends with a parity page, the exclusive or of its other pages (`store/src/parity.rs`). A rewrite works out any one bad page of the index from it, so nothing is lost and no peer is asked.
-The page has a label of its own, and no index points into it.
+**Fix.** From format 22, each table ends with two parity pages, as in RAID 6 (`store/src/parity.rs`). A rewrite works out any two bad pages from them, so nothing is lost and no peer is asked.
+They have labels of their own, and no index points into them. At first there was only one, the exclusive or of the others. The second is a sum in GF(2^32), since RAID 6's bytes tell only 255 pages apart. It costs a shift and two exclusive ors for each word.
 If that fails, a rewrite keeps what a block or a section lists before its first bad page. It reports the whole range, and the search that precedes any giving up narrows that to what is really missing.
+
+**A read that fails.** The repair at first took a page that the disk failed to read for a second bad page. It then gave up the index, and the rewrite deleted the table, although the next read might have succeeded.
+It could not change any data, since such a page fails its checksum. Now every read of a rewrite keeps the table while a page is unreadable. `parity_that_cannot_be_read_for_a_while_still_mends_its_table` failed before.
 
 **Options.** A second copy of the index would double what every checkpoint writes of it. An absolute base for each page would not save what the bad page itself lists.
 Parity for large tables only would leave a quiet store, whose tables are all small, as it was.
@@ -17,9 +20,9 @@ Parity for large tables only would leave a quiet store, whose tables are all sma
 The parity page was first turned down for its cost. In `entries_in_value_logs_are_never_rewritten_however_their_lives_differ`, writes to tables rose to 6.5% of all, against a bound of 5%.
 That test has a checkpoint every 512 KiB, where a node has one every 256 MiB or ten seconds, so its tables have two or three pages. It is unchanged, and like most of the store's tests runs without parity, as format 21 does. The simulator runs with it, and another test bounds it at the usual sizes, to a thousandth of what is written.
 
-**What remains.** With two bad pages in one table, or in a table from before format 22, what a bad page of the index lists is still lost, and so is the rest of its block or section. Nothing marks where the next entry begins,
+**What remains.** With three bad pages in one table, or in a table from before format 22, what a bad page of the index lists is still lost, and so is the rest of its block or section. Nothing marks where the next entry begins,
 and the slices cannot be found without the index: those that were moved into a table have no headers, and those in segments have no offsets.
 
-**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of an index in turn, with 1, 7 and 60 tags, and loses none of 60 slices. Its last test is expected to fail, for what remains.
+**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of a table in turn, with 1, 7 and 60 tags, and each pair of pages, and loses none of 60 slices. Its last test is expected to fail, for what remains.
 
-**Cost.** 4 KiB for each table. A table with a damaged index is read whole.
+**Cost.** 8 KiB for each table. A table with a damaged index is read whole.

@@ -6,6 +6,7 @@
 //! what lies before its first bad page is kept.
 
 use std::collections::btree_map::{BTreeMap, Entry};
+use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -176,7 +177,7 @@ impl TableCompaction {
                 parity.add(payload);
                 if pieces.is_empty() && payload.len() == rest.len() {
                     parity.pack(pages, (file, end), &mut buffer);
-                    end += 1;
+                    end += Parity::PAGES;
                 }
             }
             pages.disk.write(file, pages.start_of(self.pages_written), &buffer)?;
@@ -319,13 +320,21 @@ impl TableCompaction {
     }
 
     fn fetch(&mut self, pages: &Pages, places: &[Place]) -> Result<Vec<Option<Bytes>>, IoFailure> {
-        let strict = Pages { is_strict: true, ..pages.clone() };
-        match strict.fetch(places).map_err(IoFailure::from) {
+        self.read(pages, |pages| pages.fetch(places))
+    }
+
+    /// Every read goes through this, so that a page which merely cannot be read now is never given up.
+    fn read<T>(
+        &mut self,
+        pages: &Pages,
+        read: impl Fn(&Pages) -> io::Result<T>,
+    ) -> Result<T, IoFailure> {
+        match read(&Pages { is_strict: true, ..pages.clone() }).map_err(IoFailure::from) {
             Err(IoFailure::Unreadable(_)) if self.may_skip_pages => {
                 self.has_skipped_pages = true;
-                Ok(pages.fetch(places)?)
+                Ok(read(pages)?)
             }
-            fetched => fetched,
+            result => result,
         }
     }
 
@@ -339,12 +348,14 @@ impl TableCompaction {
         let mut repairs = BTreeMap::new();
         for (bytes, &place) in fetched.iter_mut().zip(places).filter(|(it, _)| it.is_none()) {
             let input = self.inputs.iter().find(|it| it.table.file() == place.file);
-            let table = &input.expect("an index is an input's").table;
+            let table = input.expect("an index is an input's").table.clone();
             let repair = match repairs.entry(place.file) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(unknown) => unknown.insert(Repair::of(pages, table)?),
+                Entry::Vacant(unknown) => {
+                    unknown.insert(self.read(pages, |it| Repair::of(it, &table))?)
+                }
             };
-            *bytes = repair.as_ref().map(|it| it.fetch(pages, place)).transpose()?.flatten();
+            *bytes = self.read(pages, |it| repair.fetch(it, place))?;
         }
         Ok(fetched)
     }

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::io::Errno;
 use tagline_log::{
     Identity, LogEnd, NodeId, Seek, ShardId, Slice, SliceMeta, Stamp, StoredSnapshot, TICK, Tag,
 };
@@ -33,11 +35,12 @@ pub fn slice(tag: Tag, stamp: u64, len: usize) -> Slice {
     Slice { tag, shard: SHARD, mark, data: data.into() }
 }
 
-/// A disk that counts the bytes read from it, and the files removed.
+/// A disk that counts the bytes read from it, and the files removed. Reads of some bytes can be made to fail.
 pub struct Metered {
     disk: Arc<dyn Disk>,
     read_bytes: AtomicU64,
     removed_bytes: AtomicU64,
+    unreadable: Mutex<Vec<(FileName, u64)>>,
 }
 
 impl Disk for Metered {
@@ -49,7 +52,11 @@ impl Disk for Metered {
     }
     fn read(&self, file: FileName, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         self.read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
-        self.disk.read(file, offset, buffer)
+        let bytes = offset..offset + buffer.len() as u64;
+        match self.unreadable.lock().iter().any(|it| it.0 == file && bytes.contains(&it.1)) {
+            true => Err(Errno::IO.into()),
+            false => self.disk.read(file, offset, buffer),
+        }
     }
     fn drop_cached(&self, file: FileName, bytes: std::ops::Range<u64>) {
         self.disk.drop_cached(file, bytes)
@@ -104,8 +111,8 @@ impl Harness {
     }
 
     pub fn with(disk: Arc<dyn Disk>, config: StoreConfig) -> Self {
-        let (read_bytes, removed_bytes) = Default::default();
-        let disk = Arc::new(Metered { disk, read_bytes, removed_bytes });
+        let (read_bytes, removed_bytes, unreadable) = Default::default();
+        let disk = Arc::new(Metered { disk, read_bytes, removed_bytes, unreadable });
         let (store, recovered) = Store::open(disk.clone(), &identity(), config).unwrap();
         let checkpoint = recovered.shards.get(&SHARD).and_then(|it| it.checkpoint.as_ref());
         let applied = checkpoint.map_or(0, |checkpoint| checkpoint.end.index);
@@ -120,6 +127,11 @@ impl Harness {
         };
         rig.drain();
         rig
+    }
+
+    /// From now on, reads fail if they cover one of these offsets.
+    pub fn fail_reads_at(&self, offsets: impl IntoIterator<Item = (FileName, u64)>) {
+        *self.disk.unreadable.lock() = Vec::from_iter(offsets);
     }
 
     /// How many bytes were read from the disk since this was last asked.

@@ -9,10 +9,24 @@ use tagline_store::*;
 use crate::harness::{Harness, SHARD, tag};
 
 const SLICES: usize = 60;
+const PARITY_PAGES: u64 = 2;
 
-/// Files slices of so many tags in a table that is only an index, and damages a page of that, and perhaps its parity.
-/// Says how many slices can still be had. None if the index has no such page.
-fn salvaged(tags: u32, page: u64, has_parity: bool) -> Option<usize> {
+/// A store whose slices are filed in one table that is only an index.
+struct Filed {
+    disk: MemoryDisk,
+    rig: Harness,
+    tags: u32,
+    written: Vec<Slice>,
+    table: FileName,
+    /// How many the table has, with its parity.
+    pages: u64,
+}
+
+fn page_start(page: u64) -> u64 {
+    page * u64::from(StoreConfig::tiny().page_bytes)
+}
+
+fn filed(tags: u32) -> Filed {
     let (disk, never) = (MemoryDisk::new(0), Duration::from_secs(3600));
     let config = StoreConfig {
         block_slices: 256,
@@ -23,7 +37,6 @@ fn salvaged(tags: u32, page: u64, has_parity: bool) -> Option<usize> {
         roomy_settle_time: never,
         ..StoreConfig::tiny()
     };
-    let page_bytes = u64::from(config.page_bytes);
     let mut rig = Harness::with(Arc::new(disk.clone()), config);
     rig.store.note_format(22);
     let written =
@@ -33,56 +46,95 @@ fn salvaged(tags: u32, page: u64, has_parity: bool) -> Option<usize> {
     let tables = Vec::from_iter(files.filter(|it| matches!(it.0, FileName::Table(_))));
     let [(table, len)] = tables[..] else { panic!("{tables:?}") };
     assert!(len < 100 * SLICES as u64, "slices were moved into the table");
-    let parity = len - page_bytes;
-    disk.flip_bit_at(table, Some(page * page_bytes).filter(|&it| it < parity)?);
-    if !has_parity {
-        disk.flip_bit_at(table, parity);
-    }
-    rig.settle();
-
-    let mut found = Vec::new();
-    for tag in (0..tags).map(tag) {
-        let ticket = rig.store.salvage(SHARD, (tag, Stamp::ZERO), Stamp::MAX, usize::MAX);
-        found.extend(rig.page_of(ticket).unwrap().slices);
-    }
-    let is_reported = |slice: &Slice| {
-        rig.events.iter().any(|event| {
-            matches!(*event, Event::Damaged { tag, after, through, .. }
-                if tag == slice.tag && after < slice.mark.stamp && slice.mark.stamp <= through)
-        })
-    };
-    assert!(found.iter().all(|it| written.contains(it)), "a slice was made up");
-    assert!(written.iter().all(|it| found.contains(it) || is_reported(it)), "a loss is silent");
-    Some(found.len())
+    Filed { disk, rig, tags, written, table, pages: len / page_start(1) }
 }
 
-fn salvaged_by_page(tags: u32, has_parity: bool) -> Vec<usize> {
-    (0..).map_while(|page| salvaged(tags, page, has_parity)).collect()
+impl Filed {
+    fn damage(&self, pages: &[u64]) {
+        pages.iter().for_each(|&page| self.disk.flip_bit_at(self.table, page_start(page)));
+    }
+
+    /// How many slices can still be had, once the store has dealt with its damage.
+    fn salvaged(self) -> usize {
+        let Self { mut rig, tags, written, .. } = self;
+        rig.settle();
+        let mut found = Vec::new();
+        for tag in (0..tags).map(tag) {
+            let ticket = rig.store.salvage(SHARD, (tag, Stamp::ZERO), Stamp::MAX, usize::MAX);
+            found.extend(rig.page_of(ticket).unwrap().slices);
+        }
+        let is_reported = |slice: &Slice| {
+            rig.events.iter().any(|event| {
+                matches!(*event, Event::Damaged { tag, after, through, .. }
+                    if tag == slice.tag && after < slice.mark.stamp && slice.mark.stamp <= through)
+            })
+        };
+        assert!(found.iter().all(|it| written.contains(it)), "a slice was made up");
+        assert!(written.iter().all(|it| found.contains(it) || is_reported(it)), "a loss is silent");
+        found.len()
+    }
+}
+
+fn salvaged(tags: u32, damaged_pages: &[u64]) -> usize {
+    let store = filed(tags);
+    store.damage(damaged_pages);
+    store.salvaged()
+}
+
+/// For each page of the index, if that is damaged together with all the parity.
+fn salvaged_without_parity(tags: u32) -> Vec<usize> {
+    let parity = filed(tags).pages - PARITY_PAGES;
+    (0..parity).map(|page| salvaged(tags, &[page, parity, parity + 1])).collect()
 }
 
 #[test]
 fn what_a_block_lists_before_its_damaged_page_is_kept() {
-    let counts = salvaged_by_page(1, false);
+    let counts = salvaged_without_parity(1);
     assert!(counts.iter().any(|&it| it > SLICES / 2), "{counts:?}");
 }
 
 #[test]
 fn what_a_section_lists_before_its_damaged_page_is_kept() {
-    let counts = salvaged_by_page(SLICES as u32, false);
+    let counts = salvaged_without_parity(SLICES as u32);
     assert!(counts.last() > Some(&(SLICES / 2)), "{counts:?}");
 }
 
 #[test]
 fn no_one_damaged_page_of_an_index_loses_a_slice() {
     for tags in [1, 7, SLICES as u32] {
-        let counts = salvaged_by_page(tags, true);
-        assert!(counts.len() > 1 && counts.iter().all(|&it| it == SLICES), "{tags}: {counts:?}");
+        let counts = Vec::from_iter((0..filed(tags).pages).map(|page| salvaged(tags, &[page])));
+        assert!(counts.len() > 3 && counts.iter().all(|&it| it == SLICES), "{tags}: {counts:?}");
+    }
+}
+
+#[test]
+fn no_two_damaged_pages_of_one_table_lose_a_slice() {
+    for tags in [1, 7] {
+        let pages = filed(tags).pages;
+        for pair in (0..pages).flat_map(|last| (0..last).map(move |first| [first, last])) {
+            assert_eq!(salvaged(tags, &pair), SLICES, "{tags}: {pair:?}");
+        }
+    }
+}
+
+#[test]
+fn parity_that_cannot_be_read_for_a_while_still_mends_its_table() {
+    // The longer spell outlasts the store's patience, so that it asks its peers meanwhile.
+    for seconds in [10, 45] {
+        let mut store = filed(1);
+        let (table, parity) = (store.table, store.pages - PARITY_PAGES..store.pages);
+        store.damage(&[0]);
+        store.rig.fail_reads_at(parity.map(|page| (table, page_start(page))));
+        store.rig.wait(Duration::from_secs(seconds));
+        store.rig.fail_reads_at([]);
+        store.rig.settle();
+        assert_eq!(store.salvaged(), SLICES, "{seconds}");
     }
 }
 
 /// If that happens to the same slices on every replica, they can only be given up.
 #[test]
 #[should_panic(expected = "intact slices are out of reach")]
-fn known_issue_two_damaged_pages_of_one_table_hide_the_slices_that_they_list() {
-    assert!(salvaged(1, 0, false).unwrap() == SLICES, "intact slices are out of reach");
+fn known_issue_three_damaged_pages_of_one_table_hide_the_slices_that_they_list() {
+    assert!(salvaged(1, &[0, 1, 2]) == SLICES, "intact slices are out of reach");
 }
