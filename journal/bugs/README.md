@@ -316,7 +316,7 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A recovery from a half-copied replica left holes](recovery-from-a-half-copied-replica-leaves-holes.md)
 - [A recovery gave up records that a survivor had](recovery-gives-up-what-a-survivor-has.md)
 - [A recovery hid a moved task's output](recovery-hides-a-moved-tasks-output.md)
-- [A recovery made offsets jump by a log's wrong time (partly fixed)](recovery-jumps-by-a-wrong-log-time.md)
+- [A recovery made offsets jump by a log's wrong time](recovery-jumps-by-a-wrong-log-time.md)
 - [A recovery lost a compacted partition's old keys](recovery-loses-a-compacted-partitions-old-keys.md)
 - [A recovery that lost a move left the partition broken](recovery-loses-a-move.md)
 - [A recovery made a compacted topic unreadable for jobs](recovery-makes-a-compacted-topic-unreadable-for-jobs.md)

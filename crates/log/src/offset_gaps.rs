@@ -22,6 +22,11 @@ pub fn offset_floor(wall_ms: u64) -> u64 {
     wall_ms.saturating_sub(ORIGIN_MS).saturating_mul(OFFSET_FLOOR_PER_MS).min(MAX_OFFSET_FLOOR)
 }
 
+/// The earliest Unix time at which [`offset_floor`] has reached `floor`.
+pub(crate) fn floor_time_ms(floor: u64) -> u64 {
+    ORIGIN_MS + floor.div_ceil(OFFSET_FLOOR_PER_MS)
+}
+
 /// The ranges of one tag's offsets that were skipped. They ascend, and no two touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OffsetGaps(Vec<Range<u64>>);

@@ -57,9 +57,9 @@ pub struct Plan {
     /// Just after all that these shards and the control shard have logged, and all earlier recoveries.
     #[serde(skip)]
     after_history_ms: u64,
-    /// Whether a restore or an earlier recovery has made offsets jump.
+    /// The time by which offsets must jump at least, whatever the clocks have shown since they last did.
     #[serde(skip)]
-    has_jumped: bool,
+    least_jump_ms: u64,
 }
 
 /// How one stopped shard would go on.
@@ -204,8 +204,7 @@ impl Plan {
         plan.shards = stopped.into_iter().map(plan_shard).collect();
         ([plan.wall_ms, plan.half_wall_ms], plan.after_history_ms) =
             times_ms(surveys, &plan.shards);
-        plan.has_jumped = surveys.iter().any(|it| !it.recoveries.is_empty())
-            || topology.shards.values().any(|it| it.offset_floor > 0);
+        plan.least_jump_ms = least_jump_ms(surveys, topology).min(plan.after_history_ms);
         plan
     }
 
@@ -288,14 +287,11 @@ impl Plan {
     }
 
     /// The time by which offsets jump. It must rise even if a power cut has set every clock back. But the log's time
-    /// may be the wrong one, and a later restore would then give out lower offsets. Offsets that have never jumped
-    /// are far below those of any recent time, so the clocks are then enough.
+    /// may be the wrong one, and a later restore would then give out lower offsets. So it counts only if the clocks are
+    /// too far behind it to be right.
     fn jump_ms(&self) -> u64 {
         let is_recent = self.wall_ms.saturating_add(MAX_LOG_LEAD_MS) >= self.after_history_ms;
-        match is_recent && !self.has_jumped {
-            true => self.wall_ms,
-            false => self.wall_ms.max(self.after_history_ms),
-        }
+        self.wall_ms.max(if is_recent { self.least_jump_ms } else { self.after_history_ms })
     }
 
     /// The steps that restart the shards. Each must wait until its shard's [holds](ShardPlan::holds)
@@ -393,6 +389,18 @@ fn times_ms(surveys: &[Survey], stopped: &[ShardPlan]) -> ([u64; 2], u64) {
     let logged = logs.map(|it| it.logged_ms);
     let medians = [clocks.len() - 1, clocks.len()].map(|it| clocks[it / 2]);
     (medians, earlier.chain(logged).max().unwrap_or(0).saturating_add(1))
+}
+
+/// A time beyond every earlier jump and all offsets since. Every shard counts, because tags take their offsets along
+/// when they move. Offsets that have never jumped are far below those of any recent time.
+fn least_jump_ms(surveys: &[Survey], topology: &Topology) -> u64 {
+    let recoveries = surveys.iter().flat_map(|it| &it.recoveries);
+    let after_last = recoveries.map(|it| it.at_ms.saturating_add(1)).max();
+    if after_last.is_none() && topology.shards.values().all(|it| it.offset_floor == 0) {
+        return 0;
+    }
+    let logs = surveys.iter().flat_map(|it| &it.logs);
+    logs.map(|it| it.offset_bound_ms.unwrap_or(u64::MAX)).fold(after_last.unwrap_or(0), u64::max)
 }
 
 fn lost_slices(answers: &[Answer]) -> Option<Vec<SliceRange>> {

@@ -66,6 +66,9 @@ pub struct LogSurvey {
     /// The first of the ranges that it has yet to copy, although it follows the log.
     #[serde(with = "FieldSince::<22>")]
     pub uncopied: Vec<crate::SliceRange>,
+    /// See [`ShardState::offset_bound_ms`](crate::shard::ShardState::offset_bound_ms). None before format 22.
+    #[serde(with = "FieldSince::<22>")]
+    pub offset_bound_ms: Option<u64>,
 }
 
 /// Whether a shard will not serve until nodes return or it is recovered, given those of its replicas

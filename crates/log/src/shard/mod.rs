@@ -155,6 +155,9 @@ pub struct ShardState {
     /// The names whose home it is, and its slots.
     #[serde(with = "FieldSince::<22>")]
     pub transactions: Transactions,
+    /// Its uptime when its offsets last jumped, or zero if that was before format 22.
+    #[serde(with = "FieldSince::<22>")]
+    uptime_at_jump_ms: u64,
 }
 
 impl ShardState {
@@ -178,6 +181,7 @@ impl ShardState {
             skipped: Vec::new(),
             digests: 0,
             seal_doubts: 0,
+            uptime_at_jump_ms: 0,
             transactions: Transactions::default(),
             has_proposal_in_term: false,
             enforced: Enforced::default(),
@@ -191,7 +195,7 @@ impl ShardState {
     /// A new shard's state, on the disks and at the offsets that its placement declares.
     pub fn placed(mut self, placement: &Placement) -> Self {
         self.disks = Disks::declared(&placement.disks);
-        self.tags.skip_offsets(placement.offset_floor);
+        self.skip_offsets(placement.offset_floor);
         self
     }
 
@@ -371,7 +375,7 @@ impl ShardState {
             }
             Command::Backup((id, step)) => return self.step_backup(id, step, &mut effects.others),
             Command::SkipOffsets(floor) => {
-                self.tags.skip_offsets(floor);
+                self.skip_offsets(floor);
                 effects.others.push(Effect::OffsetsSkipped);
             }
             Command::Retire(spaces) => self.retire(spaces, effects)?,

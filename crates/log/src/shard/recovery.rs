@@ -2,6 +2,7 @@
 //! this, outside Raft. The others get the result as a snapshot.
 
 use super::{Members, ShardState, SliceRange, TermStart};
+use crate::offset_gaps::floor_time_ms;
 use crate::recovery::{LostMoves, Recovery};
 use crate::{NodeId, Spaces, Stamp, Tag, offset_floor};
 
@@ -37,11 +38,26 @@ impl ShardState {
         // none: its operator may have been wrong about a disk.
         self.start_cold();
         self.transactions.interrupt(self.clock.uptime_ms());
-        self.tags.skip_offsets(offset_floor(recovery.at_ms));
+        self.skip_offsets(offset_floor(recovery.at_ms));
         if self.recoveries.len() >= KEPT_RECOVERIES {
             self.recoveries.remove(0);
         }
         self.recoveries.push(recovery);
+    }
+
+    /// No local tag's next slice gets an offset below `floor`.
+    pub(super) fn skip_offsets(&mut self, floor: u64) {
+        if floor > self.tags.offset_floor {
+            self.tags.offset_floor = floor;
+            self.uptime_at_jump_ms = if self.format >= 22 { self.clock.uptime_ms() } else { 0 };
+        }
+    }
+
+    /// A Unix time whose [floor](offset_floor) no offset has reached: that of the last jump, plus the uptime since.
+    /// Wall clocks that were ahead in between do not move it.
+    pub fn offset_bound_ms(&self) -> u64 {
+        let since_ms = self.clock.uptime_ms().saturating_sub(self.uptime_at_jump_ms);
+        floor_time_ms(self.tags.offset_floor).saturating_add(since_ms).saturating_add(1)
     }
 
     /// Squares the state with a store that has acted on entries which the log lacks, as it has in the

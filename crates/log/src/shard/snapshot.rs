@@ -146,7 +146,7 @@ impl ShardSnapshot {
         state.transactions.interrupt(state.clock.uptime_ms());
         state.last_stamp = state.last_stamp.max(stamp);
         state.clock.raise_to(time_ms);
-        state.tags.skip_offsets(placement.offset_floor);
+        state.skip_offsets(placement.offset_floor);
     }
 
     /// Appends a record for `writer` that has one slice, and trims all that the tag had before.

@@ -145,10 +145,6 @@ impl Tags {
         if tag.is_shared() { 0 } else { self.offset_floor }
     }
 
-    pub(super) fn skip_offsets(&mut self, floor: u64) {
-        self.offset_floor = self.offset_floor.max(floor);
-    }
-
     /// The tag's gaps. The floor adds one only if this, which is `shard`, is the tag's home.
     pub fn gaps(&self, tag: Tag, shard: ShardId) -> OffsetGaps {
         let state = self.states.get(&tag);

@@ -264,6 +264,53 @@ fn nor_do_they_jump_by_a_log_that_has_believed_clocks_which_were_ahead() {
     assert!(stage.recoveries()[0].at_ms <= survey.wall_ms);
 }
 
+/// A group of three that was recovered once and has then run for ten seconds, without its third node.
+fn recovered_once() -> Stage {
+    let mut stage = Stage::group(3);
+    save_once(&mut stage);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    start(&mut stage, &NODES[..2]);
+    stage.recover();
+    stage.run_for(ms(10_000));
+    save_once(&mut stage);
+    stage.run_for(ms(1000));
+    stage
+}
+
+/// Cuts the power of the two nodes that are left, sets their clocks, and starts some of them.
+fn restart_with_clocks(stage: &mut Stage, lead_ms: i64, nodes: &[NodeId]) {
+    NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    NODES[..2].iter().for_each(|&node| stage.set_clock(node, lead_ms));
+    start(stage, nodes);
+}
+
+fn last_jump_ms(stage: &Stage) -> u64 {
+    stage.recoveries().iter().map(|it| it.at_ms).max().unwrap()
+}
+
+#[test]
+fn nor_does_a_second_jump_go_by_such_a_log() {
+    let mut stage = recovered_once();
+    let first_ms = last_jump_ms(&stage);
+    restart_with_clocks(&mut stage, 2 * 3_600_000, &NODES[..2]);
+    save_once(&mut stage);
+    stage.run_for(ms(1000));
+    restart_with_clocks(&mut stage, 0, &NODES[..1]);
+    stage.recover();
+    let survey = stage.node(KEEPER).unwrap().survey();
+    assert!(survey.logs[0].logged_ms > survey.wall_ms + 3_600_000, "the log's time is not ahead");
+    assert!((first_ms + 10_000..=survey.wall_ms).contains(&last_jump_ms(&stage)));
+}
+
+#[test]
+fn a_second_jump_passes_the_first_by_the_time_since_although_every_clock_is_hours_behind() {
+    let mut stage = recovered_once();
+    let first_ms = last_jump_ms(&stage);
+    restart_with_clocks(&mut stage, -8 * 3_600_000, &NODES[..1]);
+    stage.recover();
+    assert!(last_jump_ms(&stage) > first_ms + 9000);
+}
+
 #[test]
 fn nor_do_they_jump_less_because_one_of_two_survivors_has_a_slow_clock() {
     let mut stage = Stage::group(3);

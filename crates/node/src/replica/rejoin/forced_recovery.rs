@@ -199,6 +199,7 @@ impl Replica {
             compacted_below,
             is_trimmed_ahead: is_trimmed_ahead(&self.log, cx),
             uncopied: self.fetcher.uncopied_slices(&self.log, &self.backfill, cx),
+            offset_bound_ms: (cx.topology.format() >= 22).then(|| self.log.state.offset_bound_ms()),
             expects_from: expects_from.into_iter().filter(|_| cx.topology.format() >= 22).collect(),
         }
     }
