@@ -197,6 +197,41 @@ fn a_follower_that_deferred_its_copy_knows_what_it_lacks_after_a_power_cut() {
     stage.finish();
 }
 
+#[test]
+fn a_follower_that_commits_need_does_not_spend_its_reserve_on_old_records() {
+    let (mut stage, small) = (cluster(), NODES[3]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(1)], 600);
+    stage.restart(NODES[2], |disk| disk.wipe());
+    stage.client(user).call(ShardId(1), Command::Trim(vec![(bulk(1), Stamp::ZERO)]));
+    stage.wait_for("the commit", |it| it.client(user).is_settled());
+    stage.run_for(ms(1000));
+    let free_bytes = lasting_free_bytes(&mut stage, small);
+    assert!(free_bytes >= RESERVE_BYTES, "only {free_bytes} bytes are left");
+
+    trim(&mut stage, user, bulk(1));
+    stage.finish();
+}
+
+#[test]
+fn a_new_leader_counts_on_a_full_follower_at_once_if_those_with_room_wait_to_be_enrolled() {
+    let (mut stage, small) = (Stage::group(5), NODES[2]);
+    stage.disk(small).set_capacity(SMALL_BYTES);
+    let user = stage.user();
+    pour(&mut stage, user, &[bulk(0)], 600);
+    stage.nodes().for_each(|node| stage.stop(node, Stop::PowerCut));
+    NODES[3..5].iter().for_each(|&node| stage.disk(node).wipe());
+    for node in stage.nodes() {
+        stage.start(node).unwrap();
+        stage.offer_topology(node);
+    }
+    stage.client(user).call(HOME, Command::Trim(vec![(bulk(0), Stamp::MAX)]));
+    stage.run_for(ms(5000));
+    assert!(stage.client(user).is_settled(), "the lead is passed back and forth");
+    stage.finish();
+}
+
 /// A lost part of an index stands for a whole range of stamps, most of which may be in other files.
 #[test]
 fn repairs_leave_no_second_copies_however_often_a_disk_is_damaged() {

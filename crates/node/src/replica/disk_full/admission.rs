@@ -182,9 +182,11 @@ impl DiskAdmission {
     ) -> bool {
         let is_voter =
             fetcher.offered_members().unwrap_or(&log.state.members).voters.contains(&cx.me);
+        // Commits do not wait for a backfill, which would use up the room that their entries need.
+        let is_needed = cx.ticks < self.needed_until_tick && fetcher.is_catching_up();
         match cx.store.space_after(bytes) {
             _ if copies_only_the_catalog(log, fetcher, backfill) => true,
-            space if cx.ticks < self.needed_until_tick => space < DiskSpace::Exhausted,
+            space if is_needed => space < DiskSpace::Exhausted,
             space if is_voter => space < DiskSpace::VeryLow,
             _ => cx.store.has_room_for_new_replicas(bytes),
         }

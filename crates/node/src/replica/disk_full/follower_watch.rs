@@ -113,6 +113,11 @@ impl FollowerWatch {
         self.answered.insert(follower);
     }
 
+    /// Notes a voter that is known to stay out of Raft for now, so that no time is spent waiting for its answer.
+    pub fn note_absence(&mut self, follower: NodeId) {
+        self.unanswered_ticks.insert(follower, FIRST_ANSWER_TICKS + 1);
+    }
+
     /// How much room there is for an append at this leader.
     pub fn group_space(&self, log: &ReplicatedLog, cx: &Context) -> DiskSpace {
         let own = cx.store.space();

@@ -197,11 +197,17 @@ impl Replica {
             let progress = self.log.raft.raft.prs().get(peer.0.into());
             cx.is_heard(peer) && progress.is_some_and(|it| it.matched > 0)
         };
+        let is_due =
+            disks.of(node) != Some(disk) && !request.is_overtaken(self.log.term(), present_since);
+        let can_commit = self.log.state.members.is_quorum(takes_part);
+        if is_due && !can_commit {
+            // However much room it has, the majority must be made of others, which may be full.
+            self.follower_watch.note_absence(node);
+        }
         if is_staying
             && self.leading_term().is_some()
-            && disks.of(node) != Some(disk)
-            && !request.is_overtaken(self.log.term(), present_since)
-            && self.log.state.members.is_quorum(takes_part)
+            && is_due
+            && can_commit
             && self.log.unapplied().find_map(entry::decode_enrolment).is_none()
             && self
                 .log
