@@ -48,6 +48,7 @@ a node gets the same bytes as when the first one's answer was lost and it was re
 
 That covers a producer whose records fail one at a time. After a skipped epoch, or on a connection that is newer than the producer's first batch, the two histories remain, and the error is kept because it loses nothing.
 The last three tests in `crates/tagline/tests/kafka/kafkajs.rs` use batches made by hand. Two of them send the same requests and demand opposite answers, so one must fail.
+A separate review checked this argument, and it holds. Only the client could tell the histories apart, by numbering a batch in the epoch that it sends it in.
 
 ## Consumers
 

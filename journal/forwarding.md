@@ -68,6 +68,8 @@ It may be a backfill, or a repeat of one that A has charged and let go. Version 
 Only `charges` differs, which may have been trimmed, and has 24 billion rows a week at the target rate. Version 1's contract allows the backfill, and requires one partitioner for all input,
 which rules out the repeat. So the impression is held, as version 1 would have held it.
 
+A separate review checked this. No fix exists once `charges` has been trimmed. Until then, a search of it could decide, so there the argument is one of cost. The same goes for an impression from before version 3, which version 2 may have charged and forgotten.
+
 ## Figures
 
 These are from a 32-core machine that was busy with other work, so they show that it works and not what it costs.

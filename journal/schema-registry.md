@@ -68,6 +68,16 @@ A producer that runs on after a restore may use an id that the backup lacks, and
 It was not built. Nothing brings such a schema back by itself, because a restarted producer gets a new id. So the wait would stop the whole partition, with every other producer's clicks, until an operator imported the schema,
 and for good if nobody has it any more or a damaged record falls in that range of a million ids. A reject costs only those records, pages at once, and can be undone: the id is never given to another schema, so it can be imported, and the records sent again.
 
+No reader can do better. Take two histories with one backup, after which a producer registers the Avro record `{a, b}` in the first and `{b, a}` in the second. Both get the same id, and can write the same bytes.
+The restored cluster then has the same state and input in both, the right rows differ, and Kafka's protocol has no way to ask a producer for its schema. These were weighed on paper, and none was built.
+
+| Option | Verdict |
+| --- | --- |
+| Refuse to store a record whose id is in the lost range | Serializers do not register again after an error, so the records would be lost at the producer, where now they are kept. Other binary values that begin with a zero would be refused too. |
+| Make the id a hash of the schema, so that registering it again brings the id back | A producer that runs on never registers again, and a job has rejected its records by the time that another does. A guid in a header works like this already. |
+| Read it by the subject's latest schema | Avro is then misread without an error. |
+| Have `restore` take the schemas of a later backup, or a node's copy | It helps only if those have survived, and an import does the same by hand. It is the one that is worth building. |
+
 ## What reading costs
 
 The goal was no more CPU than JSON, and billing's tasks miss it on the standard load. These are nanoseconds of CPU an event, from three alternating runs of `FORMAT=... event_cost billing 100 4 10`

@@ -57,3 +57,5 @@ To do it only after a leap does not help, by reasoning. A producer may send an o
 Billing would have to remember the charged impressions beyond their expiry, for as long as the clocks might prove wrong, and that is only another choice of W. Its answers are unchanged.
 
 **Billing's version 3 does just that.** It [remembers its charges](../remembering-charges.md) for `horizon`, so only clocks that were ahead by more than that cost a charge.
+
+**The argument was checked** by a separate review, and holds. Both runs give every process the same input until the clocks are corrected, so some results must be given too early in one of them. Lowering watermarks afterwards would limit the harm to those, but would open windows that have been written.

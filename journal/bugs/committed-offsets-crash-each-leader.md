@@ -18,3 +18,5 @@ Five users together could use that up too. So half of it is now divided equally 
 
 **What cannot be fixed.** Without logins, a share for each address does not protect a client, because any other may commit to its groups and so fill its share.
 Two expected failures in `size_tests.rs` show it: `known_issue_a_client_without_a_login_can_use_up_the_room_for_groups` and `known_issue_a_share_for_each_address_would_not_protect_a_client_without_a_login`.
+
+**The argument was checked** by a separate review, and holds. Without logins one client can send exactly what many honest ones would, so any finite room is either used up or refused to those.

@@ -17,3 +17,5 @@ N20 to N23 were found by reading, and listed on 2027-01-08. All need most of a s
 
 - **An undone disk's catalog is believed while the control shard is down (N22).** Until a controller has branched, the restored disks are exactly what they would be if their nodes had merely been off. The other disk is then the only current one, and must be believed. Shards that it shows to be rolled back stop, and say so.
 - **A worker goes over to a raw copy of its cluster (N23).** The copy has the same bytes and answers at addresses that the cluster had, while the cluster is silent. The worker gets the same messages as if its own cluster's directories had been copied back, which it must follow. `tagline restore` gives a copy an id of its own, which workers refuse.
+
+Both arguments were checked by a separate review, and hold. A copy has every byte that could name its original, and the only other witness, the control shard, is down or silent in both cases.

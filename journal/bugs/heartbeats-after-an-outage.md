@@ -31,3 +31,5 @@ The same readings keep a click from being marked `late` by a leap that the clock
 **What remains.** Clocks that are wrong for over 25 s now carry billing's watermarks along, so windows close early and their sums come in several rows.
 Producers that share wrong clocks, and put their heartbeats over 20 s ahead of those, are believed, and windows close early.
 Since records are [held by age](../age.md), that costs no charge. Until the clocks go back, the log is the same as after a real outage, when such a heartbeat must count.
+
+**The argument was checked** by a separate review, and holds. A heartbeat that is ahead on purpose after an outage, and one from a wrong clock, are the same record at the same logged time.

@@ -28,3 +28,5 @@ and `a_backlog_that_is_steady_or_grows_slowly_is_not_forgiven_while_batches_are_
 - A backlog is steady or grows by less than 3 s a minute, and its batches have single records or uneven sizes.
 
 **Later.** Since 0.5.0 a click also [waits while older impressions arrive](../waiting-on-evidence.md), which covers the backlogs of impressions that this rule misses.
+
+**The argument was checked** by a separate review. It holds for the node, whose requests are the same in both cases. It does not show that billing must miss those clicks, since holding every impression for the horizon would charge them. That has [a measured attempt and a price](../waiting-on-evidence.md#why-the-guesses-stay), so the issue is open and not impossible.

@@ -21,3 +21,5 @@ The case `removed-user-keeps-access-at-a-cut-off-node` tries six ways to records
 The login itself has the expected failure `known_issue_a_node_that_hears_of_no_removal_accepts_the_user`, in `crates/security/src/authenticator.rs`.
 
 **Cost.** While a shard has lost its majority, these commands report a failure, although every node that can be reached goes by the edit.
+
+**The argument was checked** by [a separate review](../reviews/archives-schemas-and-transactions.md#the-arguments-that-no-fix-exists), and holds for logins.

@@ -43,6 +43,7 @@ The test is `an_added_sorter_does_not_break_ties_by_the_number_of_tasks`.
 A job from before 0.5.0 keeps its tasks in such a stage, and no rescale changes them. So its own order of ties is the same across crashes and rescales, and differs only from that of a copy which starts with other tasks.
 Narrowing the stage was considered and not built. Waiting events are ranked by their sender, and a lone sender's events have another form, so it needs a conversion of both. It would change the order in the middle of the job's life, which is the fault that it is meant to cure,
 and would take its parallelism unasked. Starting the job anew gives it one task.
+A separate review checked this, and it holds. Two such jobs with different numbers of tasks have already written different rows, so no change can make both agree with each other and with their own past.
 
 ## Ties in SQL
 

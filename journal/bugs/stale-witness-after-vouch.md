@@ -24,3 +24,5 @@ stop, or whose process is killed during it, is no obstacle. There are three new 
 W and S have the same memory, disks and messages in both. In the first, S must return on W's word, which is the purpose of a clean stop. So it does in the second too, and the two go on
 without the record (`known_issue_a_rolled_back_node_believes_a_witness_that_a_recovery_has_given_up`). A record that expired would only help if every vouch waited until it had, and would
 limit a clean stop to the same time. Any rule must answer both runs alike, so no fix (N14) keeps the first. In the second, W's disk has been given up and S's is rolled back, which is more than the minority that the guarantees assume. The second run needs an operator who vouches against a peer that is running, and then a rollback before the shard has healed.
+
+**The argument was checked** by a separate review, and holds. Only T or the operator could tell the two runs apart, and the first run reaches neither. To wait for one of them is to give up the clean stop.

@@ -38,3 +38,6 @@ A program that restores the task decodes those first, and stops if a hash differ
 The manifest of a [replacement](../replacing-a-job.md) does not help. Its types come from the same probe, so a replacement misses the same changes.
 
 A program built with `panic = "abort"` still ends if a type panics.
+
+**The argument was checked** by a separate review. It holds for probes: a type that refuses unknown kinds is already reported as hidden, and one that accepts them gives no hint of the kind that it treats differently. It does not hold for the bug, as the page says itself, so that is open.
+The review weighed two smaller forms of the stored evidence, and built neither. A hash after each value needs no new store, but a key cannot have one, and every read of a type with a hand-written visitor would pay for it. Stopping the old program when it first writes a value that the probe has not described would break jobs that work today.
