@@ -338,6 +338,9 @@ pub enum Query {
     /// Gives [`Answer::Staged`].
     #[serde(with = "VariantSince::<22>")]
     Staged(SlotFilter),
+    /// Gives [`Answer::Slot`] with only what the transaction's slot would publish next, were it committed now.
+    #[serde(with = "VariantSince::<22>")]
+    Unpublished(TransactionId),
 }
 
 /// Anything that a shard can be asked.

@@ -116,6 +116,7 @@ impl Authorizer {
                 | Query::Name(_)
                 | Query::Names(_)
                 | Query::Staged(_)
+                | Query::Unpublished(_)
                 | Query::Overdue(()),
             )
             | Operation::Command(Command::AcceptClocks(_) | Command::DoubtSeals(_)) => {

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join_all, join3, try_join, try_join_all};
 use tagline_log::transaction::{
     HomeStep, NameState, Phase, Producer, SlotHeader, SlotStep, TransactionId, TransactionRefusal,
 };
 use tagline_log::{Answer, Command, Failure, Operation, Query, ShardId, Tag};
 
-use crate::settler::by_shard;
+use crate::settler::{all_closed, by_shard, ending};
 use crate::{Log, Settler};
 
 /// One name, on its home.
@@ -55,23 +56,27 @@ impl<'a, L: Log> Name<'a, L> {
     }
 
     /// Opens a transaction or adds to it, so that it can stage batches for these local tags. Each is listed
-    /// with a shard that is or was its home. After a refusal, it may be open without some of them.
+    /// with a shard that is or was its home. `timeout_ms` is as it was registered.
+    ///
+    /// After a refusal, it may be open without some of the tags, or have empty slots that stay until that timeout.
     pub async fn open(
         &self,
         owner: u64,
         id: TransactionId,
+        timeout_ms: u32,
         tags: impl IntoIterator<Item = (Tag, ShardId)>,
     ) -> Result<NameState, Failure> {
         let mut wanted = by_shard(tags);
         loop {
-            let state = self.list_shards(owner, id, &wanted).await?;
-            let (home, timeout_ms) = (self.home, state.timeout_ms);
-            let open = |(shard, tags)| {
-                let header = SlotHeader { home, name: self.name.into(), owner, timeout_ms };
-                self.settler.step(shard, id, SlotStep::Open { header, tags })
+            let open = |(&shard, tags): (&ShardId, &Vec<Tag>)| {
+                let header =
+                    SlotHeader { home: self.home, name: self.name.into(), owner, timeout_ms };
+                self.settler.step(shard, id, SlotStep::Open { header, tags: tags.clone() })
             };
-            let slots = try_join_all(wanted.into_iter().map(open)).await?;
-            wanted = by_shard(slots.into_iter().flat_map(|it| it.departed));
+            // A slot's refusal waits for the home's, which says more. The home's waits for nothing.
+            let slots = try_join_all(Vec::from_iter(wanted.iter().map(open))).map(Ok);
+            let (state, slots) = try_join(self.list_shards(owner, id, &wanted), slots).await?;
+            wanted = by_shard(slots?.into_iter().flat_map(|it| it.departed));
             if wanted.is_empty() {
                 return Ok(state);
             }
@@ -94,37 +99,64 @@ impl<'a, L: Log> Name<'a, L> {
         opened?.ok_or(Failure::Unknown)
     }
 
-    /// Decides a transaction unless it has been decided, and returns once that has taken effect on every shard.
-    /// The caller should then [finish](Name::finish) it, but need not wait for that.
+    /// As [`Name::conclude`], for a caller that wants only the outcome.
     pub async fn end(
         &self,
         owner: u64,
         id: TransactionId,
         commits: bool,
+        likely_shards: &[ShardId],
     ) -> Result<Outcome, Failure> {
-        let state = self.decide(owner, id, commits).await?;
-        let Some(transaction) = state.as_ref().and_then(|it| it.transaction(id)) else {
-            return Ok(Outcome::Unknown);
-        };
-        self.settler.close_slots(transaction).await?;
-        match transaction.phase {
-            Phase::Committing | Phase::Committed => Ok(Outcome::Committed),
-            Phase::Aborting | Phase::Aborted => Ok(Outcome::Aborted),
-            Phase::Open => Err(Failure::Unknown),
+        let state = self.conclude(owner, id, commits, likely_shards).await?;
+        match state.as_ref().and_then(|it| it.transaction(id)).map(|it| it.phase) {
+            Some(Phase::Committing | Phase::Committed) => Ok(Outcome::Committed),
+            Some(Phase::Aborting | Phase::Aborted) => Ok(Outcome::Aborted),
+            Some(Phase::Open) => Err(Failure::Unknown),
+            None => Ok(Outcome::Unknown),
         }
     }
 
-    /// The first half of [`Name::end`]. See [`HomeStep::Decide`].
-    pub async fn decide(
+    /// [Decides](HomeStep::Decide) a transaction unless it has been decided, and gives the state after that, once it has
+    /// taken effect on every shard. The caller should then [finish](Name::finish) it, but need not wait for that.
+    ///
+    /// The slots on `likely_shards` are read while a commit is being decided, which saves a round. Any list is safe.
+    pub async fn conclude(
         &self,
         owner: u64,
         id: TransactionId,
         commits: bool,
+        likely_shards: &[ShardId],
     ) -> Result<Option<NameState>, Failure> {
-        self.step(HomeStep::Decide { owner, id, commits }).await
+        let decision = self.step(HomeStep::Decide { owner, id, commits }).shared();
+        let decided = || async {
+            let last = decision.clone().await.ok()??.last.filter(|it| it.id == id)?;
+            Some((ending(&last)?, last.shards))
+        };
+        let early = if commits { likely_shards } else { &[] };
+        let publish_early = early.iter().map(|&shard| async move {
+            let is_due = decided().map(|it| match it {
+                Some((true, shards)) if shards.contains(&shard) => Ok(()),
+                _ => Err(()),
+            });
+            match try_join(self.settler.read_ahead(shard, id).map(Ok), is_due).await {
+                Ok((Some(piece), ())) => {
+                    self.settler.close_from(shard, id, SlotStep::Publish(piece)).await
+                }
+                Ok((None, ())) => self.settler.close(shard, id, true).await,
+                Err(()) => Ok(()),
+            }
+        });
+        let close_others = async {
+            let Some((commits, mut shards)) = decided().await else { return Vec::new() };
+            shards.retain(|it| !(commits && early.contains(it)));
+            join_all(shards.into_iter().map(|shard| self.settler.close(shard, id, commits))).await
+        };
+        let publish_early = join_all(Vec::from_iter(publish_early));
+        let (state, early, others) = join3(decision.clone(), publish_early, close_others).await;
+        all_closed(early.into_iter().chain(others)).and(state)
     }
 
-    /// The second half, for the last transaction in `state`.
+    /// Has the decision on the last transaction in `state` take effect on every shard.
     pub async fn close_slots(&self, state: &NameState) -> Result<(), Failure> {
         match &state.last {
             Some(last) => self.settler.close_slots(last).await,

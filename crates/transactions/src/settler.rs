@@ -8,7 +8,7 @@ use tagline_compaction::{Error, survey};
 use tagline_log::transaction::{
     Extent, Phase, Piece, SlotState, SlotStep, Transaction, TransactionId,
 };
-use tagline_log::{Answer, Command, Failure, ReadError, ShardId, Stamp, Tag};
+use tagline_log::{Answer, Command, Failure, Query, ReadError, ShardId, Stamp, Tag};
 
 use crate::{Log, Turns};
 
@@ -38,6 +38,29 @@ pub(crate) fn by_shard(
     lists
 }
 
+/// Whether its slots are to be published or dropped. None if it is open or finished.
+pub(crate) fn ending(transaction: &Transaction) -> Option<bool> {
+    match transaction.phase {
+        Phase::Committing => Some(true),
+        Phase::Aborting => Some(false),
+        Phase::Open | Phase::Committed | Phase::Aborted => None,
+    }
+}
+
+/// The decision stands whatever has happened to the slots, so no failure is given as a refusal.
+pub(crate) fn all_closed(
+    outcomes: impl IntoIterator<Item = Result<(), Failure>>,
+) -> Result<(), Failure> {
+    outcomes.into_iter().collect::<Result<(), _>>().map_err(|failure| {
+        tracing::debug!(%failure, "a decided transaction is not settled yet");
+        Failure::Unknown
+    })
+}
+
+fn closing_step(commits: bool, arriving: Vec<Tag>) -> SlotStep {
+    if commits { SlotStep::Commit { arriving } } else { SlotStep::Abort { arriving } }
+}
+
 impl<'a, L: Log> Settler<'a, L> {
     /// It publishes in pieces of at most `piece_bytes`, or of one batch if that is larger.
     pub fn new(log: &'a L, piece_bytes: usize) -> Self {
@@ -49,21 +72,21 @@ impl<'a, L: Log> Settler<'a, L> {
         Self { turns: Some(turns), ..self }
     }
 
-    /// The decision stands whatever happens here, so no failure is given as a refusal. A shard that is down
-    /// does not keep the others from publishing.
+    /// A shard that is down does not keep the others from publishing.
     pub(crate) async fn close_slots(self, transaction: &Transaction) -> Result<(), Failure> {
-        let commits = match transaction.phase {
-            Phase::Committing => true,
-            Phase::Aborting => false,
-            Phase::Open | Phase::Committed | Phase::Aborted => return Ok(()),
-        };
+        let Some(commits) = ending(transaction) else { return Ok(()) };
         let closings =
             transaction.shards.iter().map(|&shard| self.close(shard, transaction.id, commits));
-        let outcome: Result<(), _> = join_all(closings).await.into_iter().collect();
-        outcome.map_err(|failure| {
-            tracing::debug!(%failure, "a decided transaction is not settled yet");
-            Failure::Unknown
-        })
+        all_closed(join_all(closings).await)
+    }
+
+    /// The first piece of a slot that may still be open. None if it has none, or cannot be read.
+    pub(crate) async fn read_ahead(self, shard: ShardId, id: TransactionId) -> Option<Piece> {
+        let Answer::Slot(state) = self.log.call(shard, Query::Unpublished(id).into()).await.ok()?
+        else {
+            return None;
+        };
+        self.read_piece(state.next?).await.ok()
     }
 
     /// Ends a slot, and follows the tags that have left it. One that has been committed is published even
@@ -74,13 +97,21 @@ impl<'a, L: Log> Settler<'a, L> {
         id: TransactionId,
         commits: bool,
     ) -> Result<(), Failure> {
+        self.close_from(shard, id, closing_step(commits, Vec::new())).await
+    }
+
+    /// The same, with the slot's first step given.
+    pub(crate) async fn close_from(
+        self,
+        shard: ShardId,
+        id: TransactionId,
+        first: SlotStep,
+    ) -> Result<(), Failure> {
         let _turn = OptionFuture::from(self.turns.map(|it| it.take(shard, id))).await;
         // Each visit is to a shard, for the tags that have come there. The first is for all.
-        let (mut visits, mut releases) = (vec![(shard, Vec::new(), commits)], Vec::new());
-        while let Some((shard, followed, commits)) = visits.pop() {
-            let arriving = followed.clone();
-            let step =
-                if commits { SlotStep::Commit { arriving } } else { SlotStep::Abort { arriving } };
+        let (mut visits, mut releases) = (vec![(shard, Vec::new(), first)], Vec::new());
+        while let Some((shard, followed, step)) = visits.pop() {
+            let commits = !matches!(step, SlotStep::Abort { .. });
             let mut state = self.step(shard, id, step).await?;
             if state.is_committed && !commits {
                 tracing::warn!(%shard, ?id, "a recovery has lost a commit, so only part of that transaction is published");
@@ -97,7 +128,9 @@ impl<'a, L: Log> Settler<'a, L> {
                 releases.push((shard, state.departed.iter().map(|it| it.0).collect()));
             }
             let next = by_shard(state.departed).into_iter();
-            visits.extend(next.map(|(to, tags)| (to, tags, state.is_committed)));
+            visits.extend(
+                next.map(|(to, tags)| (to, tags.clone(), closing_step(state.is_committed, tags))),
+            );
         }
         // A later home goes first, so that it can still be found if this is cut short.
         for (shard, tags) in releases.into_iter().rev() {

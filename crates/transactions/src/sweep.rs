@@ -63,7 +63,7 @@ impl<L: Log> Settler<'_, L> {
                 if is_doubted && phase.is_none() {
                     tracing::warn!(name, %shard, "dropped the records of a transaction whose outcome a restore or a recovery has lost");
                 }
-                // The transaction is finished, so this slot was opened or adopted too late to be part of it.
+                // The transaction is finished or can no longer open, so this slot is no part of it.
                 self.close(shard, id, false).await
             }
         }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use kafka_protocol::ResponseError::{self, *};
 use tagline_log::transaction::{
     NameState, Phase, Producer, Standing, TransactionId, TransactionRefusal,
@@ -11,10 +12,14 @@ use tagline_log::transaction::{
 use tagline_log::{Failure, Refusal, ShardId, Tag};
 use tokio::time::sleep;
 
+use super::latest::Guess;
 use super::{Connection, Transactions};
 
 /// After this long the client is told to ask again, before it gives up its connection. The work goes on meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// For so long, finishing a transaction waits to share a round with the opening of the next. In a round of its own
+/// just before that, it would make the home's leader keep to its beat: see journal/transactions.md.
+const FINISH_DELAY: Duration = Duration::from_millis(10);
 
 /// Whom a request says that it is from.
 #[derive(Clone, Copy)]
@@ -137,7 +142,7 @@ impl Transactions {
                 .register(owner, fresh_source, timeout_ms, renews)
                 .await
                 .map_err(explain)?;
-            self.latest.lock().note_next(name, state.next_id());
+            self.latest.lock().note_next(name, Guess::of(&state), None);
             Ok(state.holder)
         })
         .await
@@ -150,34 +155,42 @@ impl Transactions {
         via: Connection,
         tags: &[(Tag, ShardId)],
     ) -> Result<(), ResponseError> {
-        let Holder { name, owner, producer } = holder;
+        let Holder { name, owner, .. } = holder;
         self.coordinate(name, async {
-            let mut guess = self.latest.lock().guess(name, producer).map(|it| it.0);
+            let mut remembered = self.latest.lock().guess(holder).map(|it| it.0);
             loop {
-                let id = match guess {
-                    Some(id) => id,
-                    None => self.id_to_add_to(holder).await?,
+                let (is_remembered, guess) = match remembered.take() {
+                    Some(guess) => (true, guess),
+                    None => (false, self.ask_what_to_add_to(holder).await?),
                 };
                 // It may be open even if this fails.
-                self.latest.lock().note_open(name, id, via);
-                match self.name(name).open(owner, id, tags.to_vec()).await {
+                self.latest.lock().note_open(name, &guess, via);
+                let home = self.name(name);
+                let open = home.open(owner, guess.id, guess.timeout_ms, tags.to_vec());
+                match join(self.finish_last(name, None), open).await.1 {
+                    Ok(state) => {
+                        self.latest.lock().note_shards(name, Guess::of(&state));
+                        return Ok(());
+                    }
                     Err(Failure::Refused(Refusal::Transaction(
                         TransactionRefusal::NotOpen | TransactionRefusal::Unfinished,
-                    ))) if guess.take().is_some() => {}
-                    opened => return opened.map(drop).map_err(explain),
+                    ))) if is_remembered => {}
+                    Err(failure) => return Err(explain(failure)),
                 }
             }
         })
         .await
     }
 
-    async fn id_to_add_to(&self, holder: Holder<'_>) -> Result<TransactionId, ResponseError> {
+    async fn ask_what_to_add_to(&self, holder: Holder<'_>) -> Result<Guess, ResponseError> {
         let state = self.state_of(holder).await?;
-        match holder.last(&state) {
-            _ if !holder.is_current(&state) => Err(ProducerFenced),
-            Some((id, Phase::Open)) => Ok(id),
-            _ => Ok(state.next_id()),
-        }
+        holder.is_current(&state).then(|| Guess::of(&state)).ok_or(ProducerFenced)
+    }
+
+    /// If this is not done, whoever next needs the name does it, or else the sweep.
+    async fn finish_last(&self, name: &str, only: Option<TransactionId>) {
+        let (home, unfinished) = (self.name(name), self.latest.lock().take_unfinished(name, only));
+        OptionFuture::from(unfinished.map(|id| home.finish(id))).await;
     }
 
     /// Commits or aborts the holder's transaction, and returns once that has taken effect everywhere.
@@ -190,38 +203,44 @@ impl Transactions {
         self.coordinate(holder.name, async {
             // Only the home's own state says which transaction is meant. This node may have lost the lead and
             // got it back, and the producer may have gone on elsewhere meanwhile.
-            let guess = self.latest.lock().guess(holder.name, holder.producer);
-            let mut state = match guess {
-                Some((id, true)) if self.latest.lock().may_end(holder.name, id, via) => {
-                    self.decide(holder, id, commits).await?
-                }
-                _ => self.state_of(holder).await?,
+            let may_end = |guess: &Guess| self.latest.lock().may_end(holder.name, guess, via);
+            let guess = self.latest.lock().guess(holder);
+            let mut meant = guess.filter(|(it, is_open)| *is_open && may_end(it)).map(|it| it.0);
+            let mut state = match &meant {
+                Some(guess) => self.conclude(holder, guess, commits).await?,
+                None => self.state_of(holder).await?,
             };
-            if let Some((id, Phase::Open)) = holder.last(&state) {
-                if !self.latest.lock().may_end(holder.name, id, via) {
+            if let Some((_, Phase::Open)) = holder.last(&state) {
+                let open = meant.insert(Guess::of(&state));
+                if !may_end(open) {
                     return Err(TransactionError::MayBeLate);
                 }
-                state = self.decide(holder, id, commits).await?;
+                state = self.conclude(holder, open, commits).await?;
             }
             if let Some((id, Phase::Committing | Phase::Aborting)) = holder.last(&state) {
-                self.name(holder.name).close_slots(&state).await.map_err(explain)?;
-                self.latest.lock().note_next(holder.name, state.next_id());
+                if meant.is_none_or(|it| it.id != id) {
+                    self.name(holder.name).close_slots(&state).await.map_err(explain)?;
+                }
+                self.latest.lock().note_next(holder.name, Guess::of(&state), Some(id));
                 let (this, name) = (Arc::clone(self), holder.name.to_owned());
-                tokio::spawn(async move { this.name(&name).finish(id).await });
+                tokio::spawn(async move {
+                    sleep(FINISH_DELAY).await;
+                    this.finish_last(&name, Some(id)).await;
+                });
             }
             Ok(holder.verdict(&state, commits)?)
         })
         .await
     }
 
-    async fn decide(
+    async fn conclude(
         &self,
         holder: Holder<'_>,
-        id: TransactionId,
+        guess: &Guess,
         commits: bool,
     ) -> Result<NameState, ResponseError> {
         self.name(holder.name)
-            .decide(holder.owner, id, commits)
+            .conclude(holder.owner, guess.id, commits, &guess.shards)
             .await
             .map_err(explain)?
             .ok_or(InvalidProducerIdMapping)

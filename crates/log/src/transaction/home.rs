@@ -25,7 +25,7 @@ pub enum HomeStep {
         owner: u64,
         /// The transaction.
         id: TransactionId,
-        /// Where it is about to open slots.
+        /// Where it opens slots.
         shards: Vec<ShardId>,
     },
     /// Commits or aborts the transaction, if it is open.
@@ -38,6 +38,7 @@ pub enum HomeStep {
         commits: bool,
     },
     /// Aborts the transaction without its holder's word, if it is open. The holder then [lapses](Standing::Lapsed).
+    /// It also lapses if it has yet to open the transaction, so that it never can.
     Revoke {
         /// The transaction.
         id: TransactionId,
@@ -117,7 +118,7 @@ pub struct Transaction {
     pub opened_ms: u64,
     /// The home's uptime from which it is [overdue](super::Overdue), unless it is finished.
     pub deadline_ms: u64,
-    /// Until it is finished, where it may have opened slots, in ascending order.
+    /// Until it is finished, where it may have staged batches, in ascending order.
     pub shards: Vec<ShardId>,
     /// Set if it was committed, and one of those shards then lost part of its log before it was finished.
     pub may_be_torn: bool,

@@ -13,8 +13,8 @@ use crate::{ShardId, Stamp, Tag};
 /// [busy](crate::Refusal::Busy) until those tags have been adopted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SlotStep<B = Bytes> {
-    /// Opens the slot or adds tags to it, once the home has listed this shard. It leaves out the tags
-    /// that have moved, and gives only those as [departed](SlotState::departed).
+    /// Opens the slot or adds tags to it. Nothing may be staged for them until the home has listed this shard.
+    /// It leaves out the tags that have moved, and gives only those as [departed](SlotState::departed).
     Open {
         /// What the slot needs to know of its transaction.
         header: SlotHeader,
@@ -26,8 +26,8 @@ pub enum SlotStep<B = Bytes> {
         /// Tags that another slot has given as departed to this shard.
         arriving: Vec<Tag>,
     },
-    /// Stores the piece's batches in their tags, each only once. It is refused for no reason but a disk
-    /// that is all but full. The slot ends with its last batch, unless tags have departed from it.
+    /// Says that too, and stores the piece's batches in their tags, each only once. It is refused for no reason
+    /// but a disk that is all but full. The slot ends with its last batch, unless tags have departed from it.
     Publish(Piece<B>),
     /// Says that these departed tags have been published wherever they went, so their batches can go.
     Release(Vec<Tag>),
@@ -95,7 +95,7 @@ pub struct Piece<B = Bytes> {
 pub struct SlotState {
     /// Whether it is there, and committed.
     pub is_committed: bool,
-    /// If so, what is to be published next.
+    /// If so, or if [that was asked](crate::Query::Unpublished), what is to be published next.
     pub next: Option<Extent>,
     /// Its tags that have moved on, and where to.
     pub departed: Vec<(Tag, ShardId)>,

@@ -52,6 +52,7 @@ struct Holder<'a> {
     rng: &'a mut StdRng,
     name: usize,
     next_id: TransactionId,
+    timeout_ms: u32,
     sequences: BTreeMap<Tag, u32>,
 }
 
@@ -74,6 +75,7 @@ pub(super) async fn produce(link: Link, seed: u64, setting: Setting, notes: Note
             rng: &mut rng,
             name,
             next_id,
+            timeout_ms: state.timeout_ms,
             sequences,
         };
         while link.now() < setting.end && holder.transact().await.is_ok() {}
@@ -112,7 +114,8 @@ impl Holder<'_> {
         tags.shuffle(self.rng);
         for _ in 0..self.rng.random_range(1..=2) {
             let more = tags.split_off(tags.len() - self.rng.random_range(1..=3));
-            name.open(OWNER, id, more.iter().map(|&tag| (tag, tag.anchor()))).await?;
+            name.open(OWNER, id, self.timeout_ms, more.iter().map(|&tag| (tag, tag.anchor())))
+                .await?;
             opened.extend(more);
             for _ in 0..self.rng.random_range(0..4) {
                 let tag = *opened.choose(self.rng).expect("some are open");
@@ -186,7 +189,9 @@ async fn end(
     if commits {
         notes.borrow_mut().trials[trial].asked_to_commit.get_or_insert(link.now());
     }
-    let outcome = setting.name(link, name).end(OWNER, id, commits).await?;
+    // Any list of shards must do, so the trials differ in what they read ahead.
+    let likely_shards = &setting.shards[..setting.shards.len().saturating_sub(trial % 4)];
+    let outcome = setting.name(link, name).end(OWNER, id, commits, likely_shards).await?;
     notes.borrow_mut().trials[trial].outcomes.push((outcome, link.now()));
     if let Some(Staged { tag, .. }) = batches.last().filter(|_| outcome == Outcome::Committed) {
         let end = survey(link, *tag).await?.end_offset();

@@ -1,10 +1,14 @@
 //! Transactions on a whole cluster: a sample of seeds, the planted bugs, and faults in a chosen order.
 
+use std::time::Duration;
+
 use futures::stream::{iter, repeat};
-use futures::{StreamExt, TryStreamExt};
-use tagline_compaction::survey;
+use futures::{Stream, StreamExt, TryStreamExt};
+use tagline_compaction::{Error, survey};
 use tagline_log::transaction::{Stage as Staging, TransactionId};
-use tagline_log::{Answer, Command, Failure, Move, PublishItem, Refusal, ShardId, Stamp, Tag};
+use tagline_log::{
+    Answer, Command, Failure, Move, Operation, PublishItem, Refusal, ShardId, Slice, Stamp, Tag,
+};
 use tagline_sim::{Bug, Coverage, Link, MovingClient, SeededRun, Shape, Stop, Subject, World, ms};
 use tagline_transactions::{Log, Name, Outcome, Settler};
 
@@ -13,6 +17,7 @@ use crate::harness::{HOME, NODES, Stage};
 
 const LEFT: Tag = Tag::local(ShardId(1), 200, 0);
 const RIGHT: Tag = Tag::local(ShardId(2), 200, 1);
+const SHARDS: [ShardId; 2] = [LEFT.anchor(), RIGHT.anchor()];
 const BATCH_BYTES: usize = 1000;
 
 fn trial(seed: u64, bug: Option<Bug>) -> SeededRun {
@@ -59,7 +64,7 @@ fn name<'a>(link: &'a Link, name: &'a str) -> Name<'a, Link> {
     Name::new(Settler::new(link, 1), HOME, name)
 }
 
-async fn stage_batch(link: &Link, id: TransactionId, tag: Tag) -> Result<(), Failure> {
+async fn stage_batch(link: &impl Log, id: TransactionId, tag: Tag) -> Result<(), Failure> {
     let item = PublishItem::new(tag, 1, None, vec![0; BATCH_BYTES].into());
     let command = Command::Stage(Staging::new(0, id.producer, vec![item]));
     let Answer::Published(fates) = link.call(tag.anchor(), command.into()).await? else { panic!() };
@@ -105,7 +110,7 @@ impl Stage {
             let id =
                 name(&link, text).register(0, source, timeout_ms, None).await.unwrap().next_id();
             name(&link, text)
-                .open(0, id, tags.iter().map(|&tag| (tag, tag.anchor())))
+                .open(0, id, timeout_ms, tags.iter().map(|&tag| (tag, tag.anchor())))
                 .await
                 .unwrap();
             for &tag in tags {
@@ -116,7 +121,9 @@ impl Stage {
     }
 
     fn end(&mut self, text: &'static str, id: TransactionId, commits: bool) -> Outcome {
-        self.run_task(async move |link| name(&link, text).end(0, id, commits).await.unwrap())
+        self.run_task(async move |link| {
+            name(&link, text).end(0, id, commits, &SHARDS).await.unwrap()
+        })
     }
 
     /// How many batches a reader of the tag gets.
@@ -153,7 +160,7 @@ fn a_commit_is_all_or_nothing_whoever_dies_between_any_two_steps() {
             Move { number: 1, from: ShardId(2), to: HOME, writers: Vec::new(), tags: vec![RIGHT] };
         stage.launch(|it, seed| MovingClient::new(it, seed, what));
         let (client, told) =
-            stage.spawn_for(async move |link| name(&link, "a").end(0, id, true).await);
+            stage.spawn_for(async move |link| name(&link, "a").end(0, id, true, &SHARDS).await);
         (0..steps).for_each(|_| stage.step());
         stage.kill(client);
         if let Some(leader) = stage.leader(ShardId(victim)) {
@@ -184,7 +191,7 @@ fn a_shard_that_is_down_delays_only_the_transactions_that_touch_it() {
     let stuck = stage.prepare("stuck", 60_000, &[LEFT, RIGHT]);
     NODES[3..].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
     let (_, told) =
-        stage.spawn_for(async move |link| name(&link, "stuck").end(0, stuck, true).await);
+        stage.spawn_for(async move |link| name(&link, "stuck").end(0, stuck, true, &SHARDS).await);
     let abandoned = stage.prepare("abandoned", 1000, &[LEFT]);
     let free = stage.prepare("free", 60_000, &[LEFT]);
     assert_eq!(stage.end("free", free, true), Outcome::Committed);
@@ -207,6 +214,56 @@ fn an_outage_of_all_nodes_that_outlasts_the_timeout_aborts_nothing() {
     stage.run_for(ms(2500));
     assert_eq!(stage.end("a", id, true), Outcome::Committed);
     assert_eq!([LEFT, RIGHT].map(|tag| stage.published(tag)), [1; 2]);
+}
+
+/// A way to the log on which each call is sent only after a delay that the test chooses.
+struct Delayed<'a>(&'a Link, fn(&Operation) -> Duration);
+
+impl Log for Delayed<'_> {
+    async fn call(&self, shard: ShardId, operation: Operation) -> Result<Answer, Failure> {
+        self.0.sleep(self.1(&operation)).await;
+        self.0.call(shard, operation).await
+    }
+
+    fn read(
+        &self,
+        tag: Tag,
+        after: Stamp,
+        through: Stamp,
+    ) -> impl Stream<Item = Result<Slice, Error>> + Unpin {
+        self.0.read(tag, after, through)
+    }
+}
+
+#[test]
+fn a_small_transaction_takes_four_rounds() {
+    let mut stage = Stage::for_transactions();
+    let took = stage.run_task(async |link| {
+        let id = name(&link, "a").register(0, 1, 60_000, None).await.unwrap().next_id();
+        let (log, began) = (Delayed(&link, |_| ms(500)), link.now());
+        let name = Name::new(Settler::new(&log, 1), HOME, "a");
+        name.open(0, id, 60_000, [LEFT, RIGHT].map(|tag| (tag, tag.anchor()))).await.unwrap();
+        futures::try_join!(stage_batch(&log, id, LEFT), stage_batch(&log, id, RIGHT)).unwrap();
+        assert_eq!(name.end(0, id, true, &SHARDS).await, Ok(Outcome::Committed));
+        link.now() - began
+    });
+    assert_eq!(took.as_millis() / 500, 4);
+    assert_eq!([LEFT, RIGHT].map(|tag| stage.published(tag)), [1; 2]);
+}
+
+#[test]
+fn a_transaction_whose_slot_has_timed_out_before_its_home_heard_of_it_cannot_open() {
+    let mut stage = Stage::for_transactions();
+    let opened = stage.run_task(async |link| {
+        let id = name(&link, "a").register(0, 1, 1000, None).await.unwrap().next_id();
+        let log = Delayed(&link, |it| match it {
+            Operation::Command(Command::Home(_)) => ms(4000),
+            _ => Duration::ZERO,
+        });
+        Name::new(Settler::new(&log, 1), HOME, "a").open(0, id, 1000, [(LEFT, LEFT.anchor())]).await
+    });
+    assert_eq!(opened, Err(Refusal::Replaced.into()));
+    stage.wait_until_settled();
 }
 
 /// Stages batches until the disks refuse one, and says how many they took.

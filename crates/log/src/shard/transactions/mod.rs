@@ -11,7 +11,7 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use super::Tags;
-use crate::transaction::{NameState, Overdue, SlotFilter, StagedTag};
+use crate::transaction::{NameState, Overdue, SlotFilter, SlotState, StagedTag, TransactionId};
 use crate::{ShardId, Spaces, Tag};
 use names::Names;
 use slots::Slots;
@@ -46,6 +46,12 @@ impl Transactions {
     /// See [`Query::Staged`](crate::Query::Staged).
     pub fn staged(&self, filter: &SlotFilter, tags: &Tags) -> Vec<StagedTag> {
         self.slots.staged(filter, tags)
+    }
+
+    /// See [`Query::Unpublished`](crate::Query::Unpublished).
+    pub fn unpublished(&self, id: TransactionId, tags: &Tags) -> SlotState {
+        let next = self.slots.get(id).and_then(|slot| slot.next_extent(tags));
+        SlotState { next, ..SlotState::default() }
     }
 
     /// See [`Query::Overdue`](crate::Query::Overdue). If there are too many, each answer begins at another

@@ -117,6 +117,12 @@ impl Names {
                     .is_some_and(|it| !only_if_overdue || it.deadline_ms <= now_ms)
                 {
                     revoke(state, now_ms);
+                } else if state.standing == Standing::Current
+                    && id.producer == state.holder
+                    && id >= state.next_id()
+                {
+                    // Its slots have come before it. They are about to be dropped, so it must never open.
+                    state.standing = Standing::Lapsed;
                 }
             }
             (HomeStep::Finish(id), Some(Entry { state, .. })) => {

@@ -136,10 +136,9 @@ impl Slot {
             .unwrap_or(Stamp::MAX)
     }
 
-    pub fn state(&self, tags: &Tags) -> SlotState {
-        let is_committed = self.phase == SlotPhase::Committed;
-        let here =
-            self.shares.iter().filter(|(tag, _)| is_committed && tags.moved(**tag).is_none());
+    /// What the next piece should be a copy of.
+    pub fn next_extent(&self, tags: &Tags) -> Option<Extent> {
+        let here = self.shares.iter().filter(|(tag, _)| tags.moved(**tag).is_none());
         let join = |all: Extent, next: Extent| match next.staging == all.staging {
             true => Extent {
                 after: all.after.min(next.after),
@@ -148,7 +147,12 @@ impl Slot {
             },
             false => all,
         };
-        let next = here.filter_map(|(_, share)| share.extents.first().copied()).reduce(join);
+        here.filter_map(|(_, share)| share.extents.first().copied()).reduce(join)
+    }
+
+    pub fn state(&self, tags: &Tags) -> SlotState {
+        let is_committed = self.phase == SlotPhase::Committed;
+        let next = self.next_extent(tags).filter(|_| is_committed);
         let departed =
             self.shares.keys().filter_map(|&tag| Some((tag, tags.moved(tag)?.to))).collect();
         SlotState { is_committed, next, departed }

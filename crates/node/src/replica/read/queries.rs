@@ -35,6 +35,7 @@ pub(crate) fn answer(
             Answer::Names(state.transactions.names(&after, only_unfinished))
         }
         Query::Staged(filter) => Answer::Staged(state.transactions.staged(&filter, tags)),
+        Query::Unpublished(id) => Answer::Slot(state.transactions.unpublished(id, tags).into()),
         Query::Overdue(()) => {
             Answer::Overdue(state.transactions.overdue(shard, state.clock.uptime_ms()))
         }

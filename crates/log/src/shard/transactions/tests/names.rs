@@ -113,3 +113,16 @@ fn a_name_that_has_used_up_its_epochs_gets_a_new_source() {
     ];
     assert_eq!(holders.last_chunk(), Some(&expected));
 }
+
+#[test]
+fn a_transaction_that_is_revoked_before_it_opens_never_does_and_the_last_ones_commit_stands() {
+    let mut home = home_with_open_transaction();
+    home.decide(FIRST, true);
+    let stale = TransactionId { producer: Producer { source: 9, epoch: 0 }, ..SECOND };
+    let standings = [stale, SECOND]
+        .map(|id| home.home(HomeStep::Revoke { id, only_if_overdue: true }).unwrap().standing);
+    assert_eq!(standings, [Standing::Current, Standing::Lapsed]);
+    home.home(HomeStep::Finish(FIRST)).unwrap();
+    assert_eq!(home.open(SECOND), Err(Refusal::Replaced));
+    assert_eq!(home.decide(FIRST, true), Some(Phase::Committed));
+}

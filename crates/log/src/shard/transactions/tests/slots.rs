@@ -198,3 +198,18 @@ fn a_batch_whose_bytes_or_numbers_are_not_its_producers_is_malformed() {
         );
     }
 }
+
+#[test]
+fn a_piece_that_was_read_while_the_slot_was_open_commits_it_and_later_batches_follow() {
+    let mut shard = Shard::with_slot(&[A, B]);
+    shard.stage(A, 0, "a").unwrap();
+    let read = shard.state.transactions.unpublished(FIRST, &shard.state.tags).next.unwrap();
+    let piece = shard.piece(read, usize::MAX);
+    assert_eq!([shard.stage(A, 1, "b"), shard.stage(B, 0, "c")], [Ok(1), Ok(0)]);
+
+    let rest = shard.slot(FIRST, piece).unwrap().next.unwrap();
+    assert_eq!((shard.text(A), shard.stage(A, 2, "d")), ("a".into(), Err(NOT_OPEN)));
+    shard.slot(FIRST, shard.piece(rest, usize::MAX)).unwrap();
+    assert_eq!((shard.text(A), shard.text(B)), ("ab".into(), "c".into()));
+    shard.assert_is_settled();
+}
