@@ -31,6 +31,8 @@ pub(super) struct Planner<'a> {
     tasks_per_shard: u32,
     /// Each stream that the job uses, in the order that the plan will have.
     pub streams: BTreeMap<&'a str, Use>,
+    /// The outputs of the job that is being replaced. Nobody can delete them.
+    pub inherited: BTreeSet<String>,
 }
 
 /// What the job does with a stream, and where that is.
@@ -62,7 +64,8 @@ impl<'a> Planner<'a> {
                 let tasks_per_shard =
                     threads_per_shard(catalog, shards.len()).min(MAX_DEFAULT_TASKS_PER_SHARD);
                 let (first_shards, later_shards) = divide(shards, graph.stages(), &streams);
-                Ok(Self { graph, first_shards, later_shards, tasks_per_shard, streams })
+                let inherited = BTreeSet::new();
+                Ok(Self { graph, first_shards, later_shards, tasks_per_shard, streams, inherited })
             }
         }
     }
@@ -180,8 +183,9 @@ impl<'a> Planner<'a> {
     ) -> Result<Vec<ShardId>, PlanError> {
         let graph = self.graph;
         let outputs = || graph.written_by(stage);
-        let Some((first, homes)) = outputs().find_map(|it| Some((it, self.homes(it)?.clone())))
-        else {
+        let inherited = outputs().filter(|&it| self.inherited.contains(it));
+        let placed = inherited.chain(outputs()).find_map(|it| Some((it, self.homes(it)?.clone())));
+        let Some((first, homes)) = placed else {
             let shards = if stage == 0 { &self.first_shards } else { &self.later_shards };
             let shards = shards.iter().copied().take(tasks as usize);
             let homes: Vec<_> = shards.cycle().take(partitions as usize).collect();
@@ -190,11 +194,23 @@ impl<'a> Planner<'a> {
         };
         let advice = "delete it, and the job will create it where it belongs";
         if let Some(other) = outputs().find(|it| self.homes(it).is_some_and(|it| *it != homes)) {
+            let advice = match self.inherited.contains(other) {
+                true => "outputs keep their shards, so give one of them another name",
+                false => advice,
+            };
             return unfit(format!(
                 "one task writes streams {first} and {other}, but {other} is on other shards; {advice}"
             ));
         }
-        if homes.iter().collect::<BTreeSet<_>>().len() > tasks as usize {
+        let shards = BTreeSet::from_iter(&homes).len() as u32;
+        if shards > tasks && self.inherited.contains(first) {
+            let has_enough =
+                |it| self.size(Some(partitions), Some(it)).is_ok_and(|it| it.1[stage] >= shards);
+            let enough = (2..=MAX_TASKS).find(|&it| has_enough(it)).unwrap_or(MAX_TASKS);
+            return unfit(format!(
+                "stream {first} stays on its {shards} shards, and a task writes to only one; leave the number of tasks out, or give at least {enough}"
+            ));
+        } else if shards > tasks {
             return unfit(format!(
                 "stream {first} is on more shards than the {tasks} tasks that would write it; use more tasks, or {advice}"
             ));

@@ -27,8 +27,9 @@ impl Definition {
         // No job has the empty name, so streams are taken to be where they are now.
         let mut planner = Planner::new(graph, catalog, "")?;
         let (stages, old_tasks) = (&old.layout.stages, old.job.plan.tasks.len() as u32);
-        let output = old.job.plan.streams.iter().find(|it| it.access == Access::Write);
-        let last = stages.len() - 1;
+        let outputs = || old.job.plan.streams.iter().filter(|it| it.access == Access::Write);
+        planner.inherited = outputs().map(|it| it.name.clone()).collect();
+        let (output, last) = (outputs().next(), stages.len() - 1);
         let partitions = output.map_or(stages[last].partitions(), |it| it.homes.len() as u32);
         if spec.partitions.is_some_and(|it| it != partitions) {
             return super::unfit(format!("its outputs keep their {partitions} partitions"));
