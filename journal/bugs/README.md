@@ -538,5 +538,5 @@ A page also says what remains of its bug. The [known issues](../../docs/known-is
 - [A writer with a large backlog never followed its move](writer-with-a-backlog-never-follows-its-move.md)
 - [Writes were acknowledged into a topic that had been deleted](writes-go-to-the-deleted-topic.md)
 - [Disks that fill with young state stop billing until an operator acts](young-state-fills-the-disk-for-good.md)
-- [Expiry gives wrong sums behind a join, and across a replacement](expiry-and-retractions.md)
+- [Expiry gave wrong sums behind a join, and across a replacement](expiry-and-retractions.md)
 - [A full disk chose a rewrite that it could not hold, again and again](rewrite-outgrows-a-full-disk.md)

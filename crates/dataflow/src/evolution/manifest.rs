@@ -38,6 +38,8 @@ pub(super) struct StoreEntry<'a> {
     pub value: Schema,
     /// For each side of its operator, the inputs whose events come there.
     pub sources: Vec<BTreeSet<&'a str>>,
+    /// The job's inputs whose events have the times at which they were logged.
+    pub timed_by_log: BTreeSet<&'a str>,
 }
 
 impl StoreEntry<'_> {
@@ -56,6 +58,8 @@ impl<'a> Manifest<'a> {
         let mut types = graph.anatomies().into_iter().map(|(_, anatomy, _)| anatomy);
         let identities = graph.identities.as_ref().map_or_else(Vec::new, |it| it());
         let (mut operators, mut counts) = (Vec::<OperatorEntry<'_>>::new(), BTreeMap::new());
+        let inlets = graph.inlets.iter().filter(|it| it.is_timed_by_log);
+        let timed_by_log = BTreeSet::from_iter(inlets.map(|it| it.stream.as_str()));
         for state in &graph.stores {
             let index = *counts.entry(state.stage).and_modify(|it| *it += 1).or_insert(0);
             let [key, value] = [(); 2].map(|()| types.next().expect("a store has two types"));
@@ -74,7 +78,8 @@ impl<'a> Manifest<'a> {
             let namesakes = stores.iter().filter(|it| it.part.0 == part).count();
             let sources = state.inputs.iter().map(|it| sources_of(graph, it)).collect();
             let id = StoreId { stage: state.stage, index };
-            stores.push(StoreEntry { id, state, part: (part, namesakes), key, value, sources });
+            let (part, timed_by_log) = ((part, namesakes), timed_by_log.clone());
+            stores.push(StoreEntry { id, state, part, key, value, sources, timed_by_log });
         }
         let shuffled = types.by_ref().take(graph.shuffles.len()).collect();
         Self { graph, operators, shuffled, forwarded: types.take(graph.forwards.len()).collect() }

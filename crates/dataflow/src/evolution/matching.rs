@@ -285,6 +285,9 @@ fn why_unlike((old, new): StorePair<'_>) -> Option<String> {
         !was.is_subset(would_be) && would_be.difference(was).any(|&it| all(old).contains(it))
     });
     let gained = all(new).difference(&all(old)).next().cloned();
+    let is_retimed =
+        |it: &&String| old.timed_by_log.contains(&***it) != new.timed_by_log.contains(&***it);
+    let retimed = all(old).intersection(&all(new)).find(is_retimed).cloned();
     Some(if old.state.kind != new.state.kind {
         format!("it was {} and would be {}", old.state.kind, new.state.kind)
     } else if old.key != new.key {
@@ -295,6 +298,12 @@ fn why_unlike((old, new): StorePair<'_>) -> Option<String> {
         "it would be stored in another way".into()
     } else if has_swapped {
         "its two sides would get each other's events".into()
+    } else if let Some(input) = retimed.filter(|_| old.follows_time()) {
+        let [was, would_be] = [old, new].map(|it| match it.timed_by_log.contains(&*input) {
+            true => "the log's time",
+            false => "event time",
+        });
+        format!("it went by {was} in {input}, and would go by {would_be}")
     } else {
         let input = gained.filter(|_| old.is_lasting() && old.follows_time())?;
         format!("input {input} would be new to it, and would set its event time back")

@@ -122,8 +122,8 @@ fn with_partner(rows: Node, keys: Vec<Expr>, set: Node, has_partner: bool) -> No
         Vec::from_iter(keys.iter().map(|it| Function::Not.of([is_null(it.clone())])))
     };
     let all = Vec::from_iter((0..count).map(Expr::Column));
-    let (mut set, has_right_set) = (set.clone().filter(given(&all)), !set.is_updating());
-    if !has_right_set {
+    let mut set = set.filter(given(&all));
+    if set.is_updating() {
         set = set.then(Operator::Aggregate(Vec::new()), count, count);
     }
     let rows = rows.filter(if has_partner { given(&keys) } else { Vec::new() });
@@ -132,7 +132,7 @@ fn with_partner(rows: Node, keys: Vec<Expr>, set: Node, has_partner: bool) -> No
     let operator = Operator::Join(Join {
         is_outer: [!has_partner, false],
         condition: Expr::TRUE,
-        has_right_set,
+        has_right_set: true,
     });
     let joined = Node { operator, inputs, keys: count, width: width + 1 };
     let lacks_partner = (!has_partner).then(|| is_null(Expr::Column(width)));

@@ -172,7 +172,7 @@ pub(crate) struct Join {
     pub is_outer: [bool; 2],
     /// What must hold for a pair, besides equal keys.
     pub condition: Expr,
-    /// Whether the right side only grows, and a key's rows there are all alike and count as one.
+    /// Whether each right row is just `TRUE`, and a key's count as one. If that side retracts rows, it gives a key only one.
     #[serde(with = "FieldSince::<22>")]
     pub has_right_set: bool,
 }

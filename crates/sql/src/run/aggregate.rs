@@ -3,6 +3,7 @@
 use tagline_stream::{Keyed, Out, Process, Stream, Table};
 
 use super::conversion::{Conversion, Switch};
+use super::counted_rows::CountedRows;
 use super::expiry::{KeyExpiry, timer_time};
 use super::flow::{Change, ChangeMode, Changes, replacement};
 use super::groups::{Accumulating, Group};
@@ -24,6 +25,7 @@ pub(super) fn run(
             accumulating,
             groups: groups.on_demand(),
             expiry: KeyExpiry::new(state, name, mode.ttl),
+            counted: CountedRows::new(state, name, mode.ttl.filter(|_| mode.takes_retractions)),
             mode,
             key_values: Row::new(),
             splitter,
@@ -51,6 +53,7 @@ struct Grouping {
     accumulating: Accumulating,
     groups: Table<GroupKey, Group>,
     expiry: KeyExpiry<GroupKey>,
+    counted: Option<CountedRows>,
     mode: ChangeMode,
     /// Those of the key that is being handled.
     key_values: Row,
@@ -68,11 +71,12 @@ impl Process for Grouping {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
-        let Self { accumulating, groups, expiry, mode, key_values, conversion, .. } = self;
+        let Self { accumulating, groups, expiry, counted, mode, key_values, conversion, .. } = self;
         let now = out.time();
         accumulating.expire(key, now);
         if expiry.expires(key, now) {
             groups.remove(key);
+            counted.iter_mut().for_each(|it| it.restart(key));
         }
         let era = conversion.era(key, || groups.get(key).is_some());
         // A key that is a record's text has left its values in the rows.
@@ -90,10 +94,9 @@ impl Process for Grouping {
         if renews || group.rows == 0 {
             expiry.touch(key, now);
         }
-        update.for_each(|Change { row, weight, .. }| {
-            // A group that has expired lacks the rows that are retracted.
-            if weight > 0 || group.rows > 0 || !expiry.is_on() {
-                accumulating.add(key, &mut group, &row, weight, now);
+        update.for_each(|change| {
+            if counted.as_mut().is_none_or(|it| it.admit(key, &change, now)) {
+                accumulating.add(key, &mut group, &change.row, change.weight, now);
             }
         });
         let new = group.row(key_values, &accumulating.aggregates);
@@ -111,8 +114,11 @@ impl Process for Grouping {
     }
 
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Changes>) {
-        self.accumulating.expire_at_timer(key, timer_time(out));
-        if self.expiry.expires_at_timer(key, timer_time(out)) {
+        let now = timer_time(out);
+        self.accumulating.expire_at_timer(key, now);
+        let has_expired = self.expiry.expires_at_timer(key, now);
+        self.counted.iter_mut().for_each(|it| it.expire_at_timer(key, now, has_expired));
+        if has_expired {
             self.groups.remove(key);
         }
     }

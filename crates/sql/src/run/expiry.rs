@@ -4,7 +4,11 @@
 //! that depends only on the log, so a replay lets the same state go between the same events. That order is only roughly
 //! by time, so each event first asks what has expired by its own time.
 //!
-//! Nothing is retracted when it expires. So an operator may later get the retraction of a row that it has forgotten.
+//! Nothing is retracted when it expires. Three rules keep the operators in agreement all the same:
+//!
+//! - An operator retracts only what it has given. It records what that is wherever expiry would change the answer.
+//! - When it renews state from which it could retract a row, it gives that row again. So the next one keeps it as long.
+//! - It passes over the retraction of a row that it has forgotten, which can still come because the order is rough.
 
 use tagline_stream::{Data, Key, Out, SortedLists, State, Table, Time, Timers};
 
@@ -122,6 +126,13 @@ impl<K: Key, R: Data + Clone + Ord> RowExpiry<K, R> {
     #[inline]
     pub fn admit(&mut self, key: &K, row: impl FnOnce() -> R, weight: i8, now: Time) -> bool {
         self.0.as_mut().is_none_or(|it| it.admit(key, row(), weight, now))
+    }
+
+    /// Whether it has this row, and that would not have expired by this time.
+    pub fn is_live(&mut self, key: &K, row: R, now: Time) -> bool {
+        self.0.as_mut().is_some_and(|RowTimes { ttl, rows, .. }| {
+            rows.get(&(key.clone(), row)).is_some_and(|it| now < it.added.saturating_add(*ttl))
+        })
     }
 
     /// The rows that the caller must forget now, each with its count.

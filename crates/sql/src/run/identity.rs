@@ -39,7 +39,7 @@ pub(super) fn operators(plan: &Plan, root: &Node, choices: &Choices) -> Vec<Oper
     let mut finder = Finder { choices, expires: plan.expires, found: Vec::new() };
     let (table, mut last) = (&plan.sink, OperatorIdentity::default());
     let key = Vec::from_iter(table.primary_key.iter().map(|&it| &table.columns[it].0));
-    let shown = format!("{:?}", (&table.stream, key, table.key_format, plan.expires));
+    let shown = format!("{:?}", (&table.stream, key, table.key_format, finder.expiry_of(root)));
     if root.is_updating() && plan.upsert_key().is_none() {
         // The sink itself then takes retractions.
         let changes = finder.add_changes(root, &mut last);
@@ -66,12 +66,17 @@ fn source_of(node: &Node) -> &Node {
 
 struct Finder<'a> {
     choices: &'a Choices,
-    /// State that expires has the times at which it was written, and other state lacks them.
     expires: bool,
     found: Vec<OperatorIdentity>,
 }
 
 impl Finder<'_> {
+    /// State that expires has the times at which it was written, and other state lacks them. Those may be event times.
+    /// The engine itself compares whether they are.
+    fn expiry_of(&self, node: &Node) -> Option<Lineage> {
+        self.expires.then(|| digest(times(node)))
+    }
+
     /// Adds the operators at and before a node, whose changes go to no other operator.
     fn find(&mut self, node: &Node) {
         let mut operator = OperatorIdentity::default();
@@ -114,7 +119,7 @@ impl Finder<'_> {
             operator.names.push(name);
         }
         let record_keys = self.choices.record_keys.as_ref().filter(|it| std::ptr::eq(it.0, node));
-        inputs.extend((self.expires && node.can_expire()).then(|| digest("expires")));
+        inputs.extend(self.expiry_of(node).filter(|_| node.can_expire()));
         match &node.operator {
             // It keeps the table's versions, whatever it does with them.
             Operator::Lookup(lookup) if !node.is_updating() => {

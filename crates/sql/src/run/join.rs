@@ -77,10 +77,17 @@ pub(super) fn run(
         let sides =
             [0, 1].map(|side| KeptRows::new(state, &names[side], retracts[side] || ttl.is_some()));
         Joining {
-            pairer: Pairer { is_outer, condition, sides, widths, era: Era::Current },
+            pairer: Pairer {
+                is_outer,
+                condition,
+                sides,
+                widths,
+                has_expiring_set: has_right_set && ttl.is_some(),
+                era: Era::Current,
+            },
             keys: node.keys,
             retracts,
-            has_right_set,
+            has_growing_set: has_right_set && !retracts[1],
             expiry: RowExpiry::new(state, name, ttl),
             unfinished: state.unfinished(&names[0]),
             converting: switch.is_some().then(|| state.unfinished(&names[0])),
@@ -99,6 +106,9 @@ pub(super) struct Pairer {
     pub condition: ByEra<Expr>,
     pub sides: [KeptRows; 2],
     pub widths: [usize; 2],
+    /// Whether the right side is a set whose rows expire. A left row then remembers whether it is paired, so that it
+    /// is not given twice if its partner comes again.
+    has_expiring_set: bool,
     /// That of the event that is being handled.
     era: Era,
 }
@@ -142,7 +152,12 @@ impl Pairer {
         for number in numbers {
             let other = others.get(key, number).expect("it is numbered");
             let both = pair(self.widths, side, Some(row), Some(&other.row));
+            let was_paired = other.partners > 0;
             drop(other);
+            let tracks_pairs = self.has_expiring_set && side == 1;
+            if tracks_pairs && was_paired == (weight > 0) {
+                continue;
+            }
             match self.condition.get(era).holds(&both) {
                 Ok(true) => changes.push(Change { row: both, weight, era }),
                 Err(reason) if weight > 0 => {
@@ -152,9 +167,9 @@ impl Pairer {
                 _ => continue,
             }
             *partners += 1;
-            if self.is_outer[1 - side] {
+            if self.is_outer[1 - side] || tracks_pairs {
                 let mut other = others.get_mut(key, number).expect("it is numbered");
-                if other.count_partner(weight) {
+                if other.count_partner(weight) && self.is_outer[1 - side] {
                     let row = pair(self.widths, side, None, Some(&other.row));
                     changes.push(Change { row, weight: -weight, era });
                 }
@@ -164,18 +179,23 @@ impl Pairer {
 
     /// Makes a change to its own side, once it has met all rows of the other.
     fn finish(&mut self, (key, side): (&GroupKey, usize), counted: Counted, changes: &mut Changes) {
-        let (Change { row, weight, .. }, partners) = counted;
+        let (Change { row, weight, .. }, mut partners) = counted;
+        // A null equals nothing, so such a row is not kept. An inner side has none.
+        let is_kept = !(self.is_outer[side] && key.has_null());
+        if is_kept && weight < 0 {
+            let met = std::mem::replace(&mut partners, self.sides[side].retract(key, &row));
+            if self.has_expiring_set && side == 0 && met < partners {
+                let expired = PackedRow::new(&[Value::Boolean(true)]);
+                let row = pair(self.widths, side, Some(&row), Some(&expired));
+                changes.push(Change { row, weight, era: self.era });
+            }
+        }
         if self.is_outer[side] && partners == 0 {
             let row = pair(self.widths, side, Some(&row), None);
             changes.push(Change { row, weight, era: self.era });
         }
-        // A null equals nothing, so such a row is not kept. An inner side has none.
-        if self.is_outer[side] && key.has_null() {
-            return;
-        }
-        match weight > 0 {
-            true => self.sides[side].add(key, Kept { row, partners }),
-            false => self.sides[side].retract(key, &row),
+        if is_kept && weight > 0 {
+            self.sides[side].add(key, Kept { row, partners });
         }
     }
 }
@@ -196,7 +216,7 @@ struct Joining {
     /// How many values a key has, and whether each side may retract rows.
     keys: usize,
     retracts: [bool; 2],
-    has_right_set: bool,
+    has_growing_set: bool,
     /// Each row comes with its side.
     expiry: RowExpiry<GroupKey, (usize, PackedRow)>,
     /// It has at most one, since events come straight from a shuffle, and its lane takes none meanwhile.
@@ -214,20 +234,22 @@ fn emit(changes: Changes, out: &mut Out<'_, Joined>) {
 impl Joining {
     fn forget(&mut self, key: &GroupKey, expired: Vec<((usize, PackedRow), usize)>) {
         for ((side, row), count) in expired {
-            (0..count).for_each(|_| self.pairer.sides[side].retract(key, &row));
+            (0..count).for_each(|_| _ = self.pairer.sides[side].retract(key, &row));
         }
     }
 
-    /// What is left of an update without the retractions of rows that have expired, and without rows that it only renews.
+    /// What is left of an update without the retractions of rows that have expired, and without right rows that
+    /// it only renews. A pair lasts no longer than its left row, so it is enough that this gives it again.
     #[inline]
     fn admit(&mut self, key: &GroupKey, side: usize, update: Update, now: Time) -> Option<Update> {
         let expired = self.expiry.expire(key, now);
         self.forget(key, expired);
         let is_repeat =
-            self.has_right_set && side == 1 && !self.pairer.sides[1].rows.numbers(key).is_empty();
+            self.has_growing_set && side == 1 && !self.pairer.sides[1].rows.numbers(key).is_empty();
         if !is_repeat && (!self.expiry.is_on() || key.has_null()) {
             return Some(update);
         }
+        let is_only_in_pairs = side == 1 && !self.pairer.is_outer[1];
         let mut admit =
             |row: &PackedRow, weight| self.expiry.admit(key, || (side, row.clone()), weight, now);
         match update {
@@ -235,7 +257,8 @@ impl Joining {
                 (admit(&row, (!is_repeat).into()) && !is_repeat).then_some(Update::Insert(row))
             }
             Update::Changes(mut changes) => {
-                if let [old, new] = &changes[..]
+                if is_only_in_pairs
+                    && let [old, new] = &changes[..]
                     && (old.weight, new.weight, &old.row) == (-1, 1, &new.row)
                     && admit(&new.row, 0)
                 {

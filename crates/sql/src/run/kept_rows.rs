@@ -14,7 +14,7 @@ const MAX_INDEXED_AT_ONCE: usize = 1 << 10;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Kept {
     pub row: PackedRow,
-    /// Counted only on an outer side.
+    /// Counted only on an outer side, or beside a set that expires. Those that have expired still count, since their pairs were not retracted.
     pub partners: i64,
 }
 
@@ -66,7 +66,8 @@ impl KeptRows {
         end
     }
 
-    pub fn retract(&mut self, key: &GroupKey, row: &PackedRow) {
+    /// Gives the number of partners that the row had.
+    pub fn retract(&mut self, key: &GroupKey, row: &PackedRow) -> i64 {
         let (indexed_end, numbers) = (self.extend_index(key), self.rows.numbers(key));
         let mut has_row = |number| self.rows.get(key, number).is_some_and(|it| it.row == *row);
         let has_index = numbers.start < indexed_end;
@@ -82,12 +83,11 @@ impl KeptRows {
         if numbers.start + 1 == indexed_end {
             self.indexed_ends.remove(&(key.clone(), ()));
         }
-        if let Some(mut place) = self.rows.get_mut(key, number) {
-            if indexed.is_some() {
-                self.index.remove(key, row.as_bytes(), number);
-                self.index.insert(key, first.row.as_bytes(), number);
-            }
-            *place = first;
+        let Some(mut place) = self.rows.get_mut(key, number) else { return first.partners };
+        if indexed.is_some() {
+            self.index.remove(key, row.as_bytes(), number);
+            self.index.insert(key, first.row.as_bytes(), number);
         }
+        std::mem::replace(&mut *place, first).partners
     }
 }

@@ -1,13 +1,15 @@
 //! Each key's first rows by some order, which also deduplicates.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::{repeat, repeat_n};
 
 use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table, Time, Timers};
 
 use super::conversion::{Conversion, Era, Switch};
 use super::expiry::{KeyExpiry, RowExpiry, timer_time};
 use super::flow::{Change, ChangeMode, Changes};
+use super::given_rows::GivenRows;
 use super::input::{KeyedUpdate, Update};
 use super::pending::Pending;
 use super::places::Places;
@@ -42,11 +44,13 @@ pub(super) fn run(
     }
     input.process(|state| {
         state.divide_by_key();
+        let row_ttl = mode.ttl.filter(|_| mode.takes_retractions);
         Ranking {
             rows: state.sorted_lists(name),
             closings: rules.top.closes.map(|_| state.timers(&format!("{name} closings"))),
             expiry: KeyExpiry::new(state, name, mode.ttl.filter(|_| !mode.takes_retractions)),
-            row_expiry: RowExpiry::new(state, name, mode.ttl.filter(|_| mode.takes_retractions)),
+            row_expiry: RowExpiry::new(state, name, row_ttl),
+            given: GivenRows::new(state, name, rules.top.limit, row_ttl),
             pending: Pending::new(),
             conversion: Conversion::new(state, name, switch, mode.gives_upserts),
             rules,
@@ -98,21 +102,39 @@ impl Rules {
         out.emit(rows.iter().enumerate().map(convert).collect());
     }
 
-    /// Emits the changes that turn the `old` first rows into the `new` ones.
+    /// Emits the changes that turn the `old` first rows into the `new` ones. If state expires, they give all again.
     fn emit(&self, time: Time, old: &[PackedRow], new: &[PackedRow], out: &mut Out<'_, Changes>) {
+        self.emit_renewing(time, (old.iter().map(Some), new), |_| self.mode.ttl.is_some(), out);
+    }
+
+    /// The same if some places' `old` rows have expired. A row that stays is given again only if it `is_renewed`.
+    fn emit_renewing<'a>(
+        &self,
+        time: Time,
+        (old, new): (impl Iterator<Item = Option<&'a PackedRow>> + Clone, &'a [PackedRow]),
+        is_renewed: impl Fn(&PackedRow) -> bool,
+        out: &mut Out<'_, Changes>,
+    ) {
         let mut changes = Changes::new();
         if self.top.has_numbers || self.top.limit == 1 {
             let replaced = if self.mode.gives_upserts { new.len() } else { 0 };
-            for (rows, from, weight) in [(old, replaced, -1), (new, 0, 1)] {
-                let places = (from..rows.len()).filter(|&at| old.get(at) != new.get(at));
-                changes.extend(places.map(|at| self.change(&rows[at], at, weight)));
+            for (at, row) in old.clone().enumerate().skip(replaced) {
+                let row = row.filter(|&it| new.get(at) != Some(it) || is_renewed(it));
+                changes.extend(row.map(|it| self.change(it, at, -1)));
+            }
+            for (at, (row, old)) in new.iter().zip(old.chain(repeat(None))).enumerate() {
+                if old != Some(row) || is_renewed(row) {
+                    changes.push(self.change(row, at, 1));
+                }
             }
         } else {
-            let mut weights = BTreeMap::<&PackedRow, i64>::new();
-            old.iter().for_each(|row| *weights.entry(row).or_default() -= 1);
-            new.iter().for_each(|row| *weights.entry(row).or_default() += 1);
-            for (row, sum) in weights {
-                changes.extend((0..sum.abs()).map(|_| self.change(row, 0, sum.signum() as i8)));
+            let mut counts = BTreeMap::<&PackedRow, [usize; 2]>::new();
+            old.flatten().for_each(|row| counts.entry(row).or_default()[0] += 1);
+            new.iter().for_each(|row| counts.entry(row).or_default()[1] += 1);
+            for (row, [before, after]) in counts {
+                let staying = if is_renewed(row) { 0 } else { before.min(after) };
+                changes.extend((staying..before).map(|_| self.change(row, 0, -1)));
+                changes.extend((staying..after).map(|_| self.change(row, 0, 1)));
             }
             changes.sort_by_key(|it| it.weight);
         }
@@ -195,6 +217,7 @@ struct Ranking {
     /// The first rows of a key expire together. If it has all rows, each expires by itself.
     expiry: KeyExpiry<GroupKey>,
     row_expiry: RowExpiry<GroupKey, PackedRow>,
+    given: Option<GivenRows>,
     /// The time of each changed key's last event, and the first rows that the key had before.
     pending: Pending<GroupKey, (Time, Vec<PackedRow>)>,
     conversion: Conversion,
@@ -203,11 +226,13 @@ struct Ranking {
 impl Ranking {
     fn forget(&mut self, key: &GroupKey, has_expired: bool, expired_rows: Vec<(PackedRow, usize)>) {
         while has_expired && self.rows.pop(key).is_some() {}
-        for row in expired_rows.into_iter().flat_map(|(row, count)| std::iter::repeat_n(row, count))
-        {
+        let Some(given) = self.given.as_mut().filter(|_| !expired_rows.is_empty()) else { return };
+        let before = given.take(key, &mut self.rows);
+        for row in expired_rows.into_iter().flat_map(|(row, count)| repeat_n(row, count)) {
             Change::new(row, -1)
                 .apply(&mut self.rows, key, |one, other| self.rules.compare_all(one, other));
         }
+        given.keep(key, &mut self.rows, &before);
     }
 }
 
@@ -221,7 +246,7 @@ impl Process for Ranking {
         let (has_expired, expired_rows) =
             (self.expiry.expires(key, now), self.row_expiry.expire(key, now));
         self.forget(key, has_expired, expired_rows);
-        let Self { rules, rows, closings, expiry, row_expiry, pending, conversion } = self;
+        let Self { rules, rows, closings, expiry, row_expiry, given, pending, conversion } = self;
         rules.era = conversion.era(key, || !rows.first(key, 1).is_empty());
         let (limit, precedes) =
             (rules.top.limit, |old: &PackedRow, new: &PackedRow| rules.precedes(old, new));
@@ -257,12 +282,21 @@ impl Process for Ranking {
                     });
                 }
             }
+            (Update::Changes(mut changes), _) if let Some(given) = given => {
+                let old = given.take(key, rows);
+                changes.retain(|it| row_expiry.admit(key, || it.row.clone(), it.weight, now));
+                let added = changes.iter().filter(|it| it.weight > 0).map(|it| it.row.clone());
+                let added = BTreeSet::from_iter(added);
+                for change in changes {
+                    change.apply(rows, key, |one, other| rules.compare_all(one, other));
+                }
+                let (old, new) = (old.iter().map(Option::as_ref), rows.first(key, limit));
+                rules.emit_renewing(now, (old, &new), |it| added.contains(it), out);
+            }
             (Update::Changes(changes), _) => {
                 note_change(pending, key, out.time(), || rows.first(key, limit));
                 for change in changes {
-                    if row_expiry.admit(key, || change.row.clone(), change.weight, now) {
-                        change.apply(rows, key, |one, other| rules.compare_all(one, other));
-                    }
+                    change.apply(rows, key, |one, other| rules.compare_all(one, other));
                 }
             }
         }

@@ -118,6 +118,15 @@ fn each_row_of_a_join_expires_by_itself_unless_it_comes_again() {
 }
 
 #[test]
+fn a_row_is_not_given_twice_because_its_value_has_left_a_subquery_and_comes_again() {
+    let records = [(0, "u", 1, 1), (50, "t", 1, 5), (65, "t", 1, 6), (70, "u", 1, 1)];
+    assert_eq!(
+        written("appended SELECT k, v FROM t WHERE k IN (SELECT k FROM u)", &records),
+        "5 6"
+    );
+}
+
+#[test]
 fn a_group_whose_result_stays_the_same_keeps_the_next_one_from_expiring() {
     let records = of_one_key(&[(0, 5), (50, 1), (100, 1), (150, 7)]);
     let insert = "upserted SELECT 0, SUM(most) FROM (SELECT k, MAX(v) AS most FROM t GROUP BY k)";

@@ -6,6 +6,7 @@ mod changes;
 mod conversion;
 mod debezium;
 mod deduplication;
+mod expiring_changes;
 mod expiry;
 mod expressions;
 mod flink;

@@ -294,3 +294,59 @@ fn groups_that_only_a_former_function_follows_are_kept() {
     records.extend(job.take_records("r"));
     assert_eq!(contents(records), [r#"{"x":1,"y":22}"#]);
 }
+
+const TTL: &str = "SET 'table.exec.state.ttl' = '1h';";
+const WINDOWS: &str = "keyed SELECT k, SUM(v) FROM TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND) GROUP BY k, window_start, window_end";
+
+/// Sends a row of each `k`, `v` and second, three hours before the log's time, and lets that pass.
+fn send_behind(job: &mut Rehearsal, rows: &[(i32, i32, i64)]) {
+    for &(k, v, second) in rows {
+        let now = START + 10_000 * second;
+        job.set_log_time(now);
+        send(job, 0, &json!({"k": k, "v": v, "ms": START - 10_800_000 + 1_000 * second}));
+        for tick in 1..5 {
+            pass_log_time(job, now + 1_000 * tick);
+            job.run();
+        }
+    }
+}
+
+#[test]
+fn windows_inherit_no_watermark_from_a_query_that_went_by_the_log() {
+    let first = "keyed SELECT k, v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY arrival) AS n FROM s) WHERE n = 1";
+    let sums = "keyed SELECT k, SUM(v) FROM s GROUP BY k";
+    for (ttl, front, old) in [(TTL, 0, sums), (TTL, 3, sums), (TTL, 0, first), ("", 3, first)] {
+        let [old, new] = [old, WINDOWS].map(|it| ttl.to_owned() + &statements(FRONTS[front], it));
+        let mut job = job(&old);
+        send_behind(&mut job, &[(1, 1, 0)]);
+        replace(&mut job, &new, None);
+        job.run();
+        send_behind(&mut job, &[(2, 1, 5), (2, 10, 5), (3, 0, 9)]);
+        assert_eq!(job.take_records("job-rejects").len(), 0, "{old}");
+        assert_eq!(contents(job.take_records("keyed")), [r#"{"x":1,"y":1}"#, r#"{"x":2,"y":11}"#]);
+    }
+}
+
+#[test]
+fn groups_that_would_expire_by_another_time_are_named_as_a_loss_and_new_ones_last() {
+    let by_event_time = FRONTS[3].replace("t.arrival", "t.ts");
+    let sums =
+        |front| TTL.to_owned() + &statements(front, "keyed SELECT k, SUM(v) FROM s GROUP BY k");
+    let other_time = sums(&by_event_time).replace("(ms, 3)", "(ms + 1, 3)");
+    for (old, new, why) in [
+        (sums(FRONTS[0]), sums(&by_event_time), "went by the log's time in t"),
+        (sums(&by_event_time), sums(FRONTS[0]), "went by event time in t"),
+        (sums(&by_event_time), other_time, "nothing that computes the same"),
+    ] {
+        let mut job = job(&old);
+        send_behind(&mut job, &[(1, 1, 0), (9, 0, 3)]);
+        let losses = replace(&mut job, &new, None).losses;
+        assert!(
+            losses.iter().any(|it| it.contains("the groups") && it.contains(why)),
+            "{losses:?}"
+        );
+        job.run();
+        send_behind(&mut job, &[(2, 10, 5), (2, 10, 8), (2, 10, 11), (9, 0, 15), (9, 0, 19)]);
+        assert_eq!(job.look_up::<String>("keyed", "2").unwrap().unwrap(), r#"{"x":2,"y":30}"#);
+    }
+}
