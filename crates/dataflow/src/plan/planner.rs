@@ -204,9 +204,7 @@ impl<'a> Planner<'a> {
         }
         let shards = BTreeSet::from_iter(&homes).len() as u32;
         if shards > tasks && self.inherited.contains(first) {
-            let has_enough =
-                |it| self.size(Some(partitions), Some(it)).is_ok_and(|it| it.1[stage] >= shards);
-            let enough = (2..=MAX_TASKS).find(|&it| has_enough(it)).unwrap_or(MAX_TASKS);
+            let enough = self.fewest_tasks(partitions);
             return unfit(format!(
                 "stream {first} stays on its {shards} shards, and a task writes to only one; leave the number of tasks out, or give at least {enough}"
             ));
@@ -217,6 +215,19 @@ impl<'a> Planner<'a> {
         }
         self.settle(outputs(), &homes);
         Ok(homes)
+    }
+
+    /// With so many, each stage has a task for each shard of its outputs.
+    fn fewest_tasks(&self, partitions: u32) -> u32 {
+        let has_enough = |(stage, &tasks): (usize, &u32)| {
+            let mut homes = self.graph.written_by(stage).filter_map(|it| self.homes(it));
+            homes.all(|it| BTreeSet::from_iter(it).len() <= tasks as usize)
+        };
+        let will_do = |&tasks: &u32| {
+            let size = self.size(Some(partitions), Some(tasks));
+            size.is_ok_and(|(_, counts)| counts.iter().enumerate().all(has_enough))
+        };
+        (2..=MAX_TASKS).find(will_do).unwrap_or(MAX_TASKS)
     }
 
     /// Whether some output of the stage has its shards already.

@@ -86,3 +86,49 @@ impl Definition {
 fn shards(homes: &[ShardId]) -> u32 {
     BTreeSet::from_iter(homes).len() as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use tagline_log::{NodeId, Placement, Topology};
+    use tagline_metadata::{Edit, Settings};
+
+    use super::*;
+    use crate::api::{Sink, Source};
+    use crate::evolution::{Replacement, ReplacementSpec};
+
+    const COPIES: Definition = Definition::new("copies", |job| {
+        let (near, far) = job.read(Source::json("numbers")).branch(u32::clone);
+        near.write(Sink::json("near"));
+        far.key_by(u32::clone).shuffled().write(Sink::json("far"));
+    });
+
+    #[test]
+    fn one_with_too_few_tasks_for_its_outputs_shards_is_told_how_many_will_do() {
+        let shards = (0..=3).map(|it| (ShardId(it), Placement::new(vec![NodeId(1)]))).collect();
+        let nodes = [(NodeId(1), String::new())].into();
+        let topology = Topology { shards, nodes, version: 1, ..Topology::default() };
+        let mut catalog = Catalog::founded("test", &topology, Settings::default());
+        let spec = JobSpec { partitions: Some(6), ..JobSpec::default() };
+        let plan = COPIES.plan(&spec, &catalog).unwrap();
+        let start =
+            Edit::StartJob { plan, input_retention: None, keeps_standbys: true, reprocess: false };
+        catalog.judge(&start).unwrap().iter().for_each(|change| catalog.apply(change));
+        let refusal = |tasks| {
+            let spec = ReplacementSpec {
+                job: JobSpec { tasks, ..JobSpec::default() },
+                reprocesses: false,
+            };
+            let job = catalog.job("copies").unwrap();
+            Replacement::plan(job, &COPIES, &spec, &[COPIES], &catalog)
+                .err()
+                .map(|it| it.to_string())
+        };
+        for advice in (1..6).map(|tasks| refusal(Some(tasks)).unwrap()) {
+            assert!(
+                advice.ends_with("leave the number of tasks out, or give at least 6"),
+                "{advice}"
+            );
+        }
+        assert_eq!([None, Some(6)].map(refusal), [None, None]);
+    }
+}

@@ -7,8 +7,7 @@ use tagline_metadata::{
     Access, AssignedTask, AssignedTasks, Catalog, Change, Edit, Movable, Settings,
 };
 use tagline_stream::{
-    Definition, Job, JobSpec, PlanError, Priority, Replacement, ReplacementSpec, RescaleSpec, Sink,
-    Source, Worker,
+    Definition, Job, JobSpec, PlanError, Priority, RescaleSpec, Sink, Source, Worker,
 };
 
 const JOIN: Definition = Definition::new("join", join);
@@ -441,26 +440,4 @@ fn on_several_machines_a_shard_gets_a_task_for_each_thread_that_it_has_to_itself
         shapes.map(|(machines, threads)| first_stage_tasks(machines, threads)),
         [6, 6, 6, 12, 24, 24]
     );
-}
-
-#[test]
-fn a_replacement_with_too_few_tasks_for_its_outputs_shards_is_told_how_many_will_do() {
-    let mut catalog = cluster(3, &[]);
-    let plan = JOIN.plan(&spec(Some(6), None), &catalog).unwrap();
-    let start =
-        Edit::StartJob { plan, input_retention: None, keeps_standbys: true, reprocess: false };
-    edit(&mut catalog, start);
-    let replace = |tasks| {
-        let spec = ReplacementSpec { job: spec(None, tasks), reprocesses: false };
-        let job = catalog.job("join").unwrap();
-        Replacement::plan(job, &JOIN, &spec, &[JOIN], &catalog).err().map(|it| it.to_string())
-    };
-    for tasks in 1..6 {
-        let refusal = replace(Some(tasks)).unwrap();
-        assert!(
-            refusal.ends_with("leave the number of tasks out, or give at least 6"),
-            "{refusal}"
-        );
-    }
-    assert_eq!([None, Some(6)].map(replace), [None, None]);
 }
