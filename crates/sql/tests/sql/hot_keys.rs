@@ -406,6 +406,30 @@ fn the_rows_whose_value_is_in_a_subquery_or_is_not() {
 }
 
 #[test]
+fn the_rows_that_one_value_or_a_null_in_a_subquery_takes_away_and_gives_back() {
+    let sql = "CREATE TABLE clicks (id INT, address STRING); CREATE TABLE listed (id INT PRIMARY KEY, address STRING);
+        CREATE TABLE result (id INT PRIMARY KEY);
+        INSERT INTO result SELECT id FROM clicks WHERE address NOT IN (SELECT address FROM listed)";
+    let records = |count: usize| {
+        let click = |id: usize| ("clicks", json!({"id": id, "address": (["a", "b"][id % 2])}));
+        let entry =
+            |id: usize, address: Option<&str>| ("listed", json!({"id": id, "address": address}));
+        // The busy value is listed many times. Then a null takes all rows away, and only the other value's come back.
+        let entries = (1..=count).map(|id| entry(id, Some("a")));
+        let null = [None, Some("c")].map(|address| entry(0, address));
+        Vec::from_iter((0..count).map(click).chain(entries).chain(null))
+    };
+    let [small, large] = [2_000, 20_000].map(|size| cost_of(sql, &records(size)));
+    assert!(large.largest_commit_bytes < 1 << 20, "{large:?}");
+    assert!(large.work <= 11 * small.work, "{small:?} became {large:?}");
+    // Each change of the join's index logs a page, and a larger index has fewer changes to a page.
+    assert!(large.logged_bytes <= 20 * small.logged_bytes, "{small:?} became {large:?}");
+    let mut expected = Vec::from_iter((0..1_000).map(|it| json!({"id": 2 * it + 1}).to_string()));
+    expected.sort();
+    assert!(assert_undisturbed(sql, &records(2_000)) == expected, "other rows are left");
+}
+
+#[test]
 fn the_items_of_one_long_array() {
     let sql = "CREATE TABLE orders (items ARRAY<ROW<price INT>>); CREATE TABLE result (price INT);
         INSERT INTO result SELECT price FROM orders, UNNEST(items) AS u(price)";
