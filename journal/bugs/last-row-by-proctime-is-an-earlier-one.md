@@ -34,6 +34,21 @@ Two ways without the log's help were worked through later, and neither was built
 | Each task adds up the setbacks that it sees between ticks, and adds those to its rows' times | Ticks are a second apart, so each shard's sum is up to a second wrong, for good. Rows of different shards would then be misordered in ordinary operation. |
 | Each task counts the setbacks, and rows are ordered by that count and then by time | A task that starts, or takes a partition, after a setback counts fewer than the others, and its rows would lose for ever. |
 
-The second works if the ticker counts, in each tick, once all shards have accepted the clocks. That needs the count in every row that is ranked or upserted, which changes stored state.
+The second was thought to work if the ticker counts, in each tick, once all shards have accepted the clocks. It was tried with two others on a model of three shards' clocks, stamps and ticks, `scripts/proctime/orders.py`.
+None was built in the engine. The table has the seconds in which some row loses to an earlier one of another shard, after a setback or a push of an hour.
+
+| case | logged time, as now | the ticker's count | stamps, if just one row's is ahead | age, if the rows' ages are far apart |
+| --- | --- | --- | --- | --- |
+| Ordinary operation | 0 | 0 | 0 | 0 |
+| A setback while the job runs | 3,540 | 2 | 0 | 4 |
+| A setback before the job starts, as in any replay | 3,540 | 3,540 | 1 | 3,540 |
+| A reader pushes a shard's stamps while the job runs | 0 | 0 | 1 | 0 |
+| The same before the job starts | 0 | 0 | 3,599 | 0 |
+
+- **The count** misses the first seconds, which is just when the refused producers retry, and a key that then gets no further row stays wrong. Ticks belong to a job, so a replay would also give other rows than the job did. And the ticker keeps nothing, so the shards would have to store the count.
+- **Age** has the same gaps. A task that reads ahead also knows only an upper bound of a record's age.
+- **Stamps** cure the setback, but let any reader make one shard's rows win for an hour with no clock wrong.
+
+So the fact must be stored with each record, beside its logged time, and be passed on to new shards. That changes the store's format, backups and the protocol, besides every row that is ranked or upserted.
 
 **Tests.** The four tests of a partition's order in `sql/tests/sql/ties.rs` failed before. The last test there is expected to fail.
