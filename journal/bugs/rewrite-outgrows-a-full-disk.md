@@ -19,3 +19,8 @@ A new leader counted on the empty disk, for its room, until that had not answere
 Now a request for an enrolment that cannot commit shows at once that its node is not to be counted on. The test is `a_new_leader_counts_on_a_full_follower_at_once_if_those_with_room_wait_to_be_enrolled`.
 
 Both tests are in `crates/sim/tests/simulator/full_disks.rs`, and failed before.
+
+## A fault of the checker
+
+Seed 50000804 then said that a follower lagged although it had room. Records that were still kept had filled its disk to 67,328 free bytes, and the checker's limit was 65,536.
+A store also keeps room for one more manifest, of up to 6,144 bytes there, so it was right to wait. The checker had not followed that change, and now adds the manifest's length to its limit.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tagline_log::{Command, NodeId, ShardId, Stamp, Tag};
-use tagline_store::{Disk, StoreConfig};
+use tagline_store::{Disk, FileName, StoreConfig};
 
 use crate::final_check::{Overdue, PATIENCE, audit_with, expect, is_level};
 use crate::nemesis::Nemesis;
@@ -155,8 +155,8 @@ impl Flood<'_> {
         Ok(true)
     }
 
-    /// Whether a node has less than `limit_bytes` free, and the records since the last trim explain
-    /// most of its use.
+    /// Whether a node has less than `limit_bytes` free beyond what it keeps for a manifest, and the records since
+    /// the last trim explain most of its use.
     fn has_filled(&self, world: &World, node: NodeId, limit_bytes: u64) -> bool {
         let (history, last_trim) = (self.history.borrow(), self.next_trim.get() - TRIM_INTERVAL);
         let kept = history.records.iter().filter(|it| {
@@ -166,6 +166,9 @@ impl Flood<'_> {
         });
         let kept_bytes: usize = kept.flat_map(|it| &it.slices).map(|it| it.2.len()).sum();
         let disk = world.disk(node);
+        let manifest_bytes =
+            disk.list().ok().and_then(|it| it.get(&FileName::Manifest(0)).copied());
+        let limit_bytes = limit_bytes + manifest_bytes.unwrap_or(0);
         disk.free_bytes().is_ok_and(|free| free + disk.ballast_bytes() < limit_bytes)
             && 2 * kept_bytes as u64 > disk.used_bytes()
     }
