@@ -118,6 +118,33 @@ fn no_two_damaged_pages_of_one_table_lose_a_slice() {
 }
 
 #[test]
+#[should_panic(expected = "has cost slices")]
+fn known_issue_parity_does_not_mend_slices_that_were_moved_into_a_table() {
+    let moved = || {
+        let disk = MemoryDisk::new(0);
+        let mut rig = Harness::with(Arc::new(disk.clone()), StoreConfig::tiny());
+        rig.store.note_format(22);
+        let write = |nth| rig.write(&[(tag(nth % 3), 40), (tag(3), 600)]).remove(0);
+        let written = Vec::from_iter((0..SLICES as u32).map(write));
+        // Their segments are then mostly waste.
+        rig.store.trim(SHARD, tag(3), written[SLICES - 1].mark.stamp);
+        rig.settle();
+        let holds_a_slice = |&(file, len): &(FileName, u64)| {
+            let (mut bytes, part) = (vec![0; len as usize], &written[0].data[..16]);
+            disk.read(file, 0, &mut bytes).unwrap();
+            matches!(file, FileName::Table(_)) && bytes.windows(16).any(|it| it == part)
+        };
+        let (table, len) = disk.list().unwrap().into_iter().find(holds_a_slice).unwrap();
+        Filed { disk, rig, tags: 3, written, table, pages: len / page_start(1) }
+    };
+    for page in 0..moved().pages {
+        let store = moved();
+        store.damage(&[page]);
+        assert_eq!(store.salvaged(), SLICES, "page {page} has cost slices");
+    }
+}
+
+#[test]
 fn parity_that_cannot_be_read_for_a_while_still_mends_its_table() {
     // The longer spell outlasts the store's patience, so that it asks its peers meanwhile.
     for seconds in [10, 45] {
