@@ -22,10 +22,11 @@ Each row was run once, on a machine whose load was several times its number of c
 | Feature | Paired with | What was checked |
 | --- | --- | --- |
 | Wide impressions from six producers, plain and in lz4, snappy and gzip, while a replica that had missed 330,000 of them had begun to copy them | A killed node and worker, new shards with moves and a rescale, a compacted input, a backup and a restore, a restore from two folders of which one was that replica's, and `recover` | With another node stopped, each of 355,000 or more records came back once, with its value, headers and timestamp. A ninth were clicked, and each was charged once. In the cold restore and the recovery, the log showed that the copy was unfinished. |
-| io_uring and wide input | Killing each node in turn from 0.5.0 to this build, back, and forward again, under load, and then `upgrade finish` with a kill | The same, for 260,000 records. |
+| The same replica | `DeleteRecords` and a kill during its copy, and then the loss of both other disks and `recover` | Exactly the 160,000 deleted records were gone, and the charges were right. |
+| io_uring and wide input | Killing each node in turn from 0.5.0 to this build, back, and forward again, under load, and then `upgrade finish` with a kill | Each of 260,000 records came back once and unchanged, and the charges were right. |
 | io_uring on one node | A real ext4 file system that another program filled six times, with three kills while it was full. The cases' small disks are tmpfs, which takes no direct writes. | All 97,200 acknowledged impressions were there once, and were charged once. |
 | Standbys that keep only indexes, of a task with 170 to 430 MB | A kill of the running worker, alone and after an upgrade of the job, a move to another shard, a rescale and a second partition | Old and new impressions were charged once with the right carried field, and repeated clicks were duplicates. |
 | 60 producers for each stream, which is enough to be paced | A killed node, a paused node, moves, and a machine that is paused several times a second | The benchmark found all 59,557 charges and its other outputs right. The run did not confirm that any answer was held back. |
 
 Topic ids, the limits and leaders of groups, hedged reads, the outline of JSON, the sink's latest fixes, and the hiding of a registry's login were only read, and showed nothing.
-No run had a user without rights, a recovery that lost records, five replicas, or retention that deleted records during a copy.
+No run had a user without rights, a recovery that lost records, five replicas, or retention by size or time.
