@@ -171,6 +171,7 @@ These pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 - [markers.md](markers.md): what goes in a marker, and when
 - [state.md](state.md): why there is no snapshot
 - [state-on-demand.md](state-on-demand.md): taking over from sealed indexes, and state beyond memory
+- [staged-indexes.md](staged-indexes.md): a task starts before its indexes are built
 - [standbys-by-default.md](standbys-by-default.md): a large task can have a standby that keeps only its indexes
 - [seeded-hashes.md](seeded-hashes.md): producers cannot choose keys that collide
 - [copies-or-references.md](copies-or-references.md): whether the join logs its impressions again, or points at its input

@@ -50,4 +50,4 @@ and when it took over, two joins would share a thread while others were idle. Th
 - **It was meant to be the default, and is not.** The benchmark was not repeated after that fix, so the only runs show a longer wait with the standby than without. Repeat them, and measure its CPU, before turning it on.
 - A standby still applies the whole changelog, so it saves memory and not CPU. That cost was not measured apart.
 - A standby is built only once the workers have stopped coming and going, so a second failure soon after the first finds none.
-- No run has had 70 minutes of state.
+- [A later run](staged-indexes.md#what-is-left) with 28 million keys in a task left it off, and suggests another cause for that longer wait.

@@ -116,6 +116,21 @@ Nor did the limit on reading back do what we meant: the cluster still read about
 | A p99 of 30, and no second over 100 | 55 to 96, and 119 to 197 | The disk's spells, which took a quarter of the seconds in the one run where we counted. The median second has 28. We expect separate disks or far fewer bytes to help, and timed neither. A replica writes 49 bytes for an event that was sent as 58. |
 | A p50 of 12 | 18 | The producer takes 4.5 before the cluster has the click, and the consumer about 1. A stage takes two beats, since its commit, push and turn take about 3 ms. [A beat of 1 ms](one-beat.md#a-second-race-with-io_uring) saves 2 ms for a core. The rest needs fewer commits in a row, as if the join worked on input while that commits, which is not built. |
 | 7 cores | 8.3 to 9.0 | Tasks take 4.7 cores with 400 tasks and 2.1 with seven, because there are 53,000 markers with output a second against 4,700. The profile is flat: the busiest function has 4% of the tasks' samples. |
-| 10,000,000 events/s | 6,650,000 | The disk. In the median second it took 472 MB, and a write of the log took 11 ms on average, while the cluster used 8.8 cores. The rate needs about 1 GB/s. It was one run, with 173 MB/s read as well, and we did not try it without reading back. An earlier build held 8,000,000 on another machine, so a loss is not ruled out. |
+| 10,000,000 events/s | 6,650,000 | The disk. In the median second it took 472 MB, and a write of the log took 11 ms on average, while the cluster used 8.8 cores. The rate needs about 1 GB/s. It was one run, with 173 MB/s read as well, and we did not try it without reading back. An earlier build held 8,000,000 on another machine, but [runs in turn](#the-highest-rate-in-turn-with-050) show no loss. |
 
 Retention's searches begin after about a minute, and we think that is when an input reaches its size limit. They come to 800 reads of the store a second, and took 0.13 cores over a run. They were left alone.
+
+## The highest rate, in turn with 0.5.0
+
+**The rate has not fallen.** These are runs of `bench/billing --seconds 13 --warmup 4 --attribution 10s --grace 2s --producers 12 --encode-ahead 2s --up='--worker-threads 2'`, with 0.5.0 and `5e605ce1` in turn on one machine. Every answer was right.
+In the three rounds, the host kept the cores waiting for 30, 35 and 3 s under 0.5.0, and for 37, 46 and 17 s under the other build, which had one more run in each.
+
+| events/s | build | p50 / p99 in each round, ms | cores of the nodes, and of the workers |
+| --- | --- | --- | --- |
+| 10,000,000, with 40 tasks on 24 partitions | 0.5.0 | **only 7,320,000 taken**, 84 / 213, 90 / 249 | 7.0 to 7.1, 8.2 |
+| | `5e605ce1` | 179 / 713, 1,278 / 2,163, 96 / 238 | 5.2 to 6.4, 8.4 to 9.2 |
+| | the same, not read back | 84 / 447, 120 / 360, 258 / 930 | 5.7 to 6.2, 9.1 to 9.2 |
+| 8,000,000, with 400 tasks | 0.5.0 | 128 / 258, 266 / 561, 95 / 208 | 6.2 to 7.3, 8.0 to 8.6 |
+| | `5e605ce1` | 214 / 461, 194 / 414, 110 / 201 | 6.1 to 6.6, 8.9 to 9.6 |
+
+Each build has runs that are many times slower than its others, so three rounds cannot show a small effect of reading back, and show no large one. The workers take about a core more than in 0.5.0, which we did not trace, and the nodes nearly as much less.

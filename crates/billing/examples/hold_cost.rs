@@ -5,7 +5,8 @@
 //! ```
 //!
 //! One impression in 14 is clicked. The clicks that wait all come in the last ten minutes. A takeover is timed from the
-//! crash to the next charge, with the log in memory, so it leaves out the network.
+//! crash until the task runs, and then until it has charged a click and built its indexes. The log is in memory, so that
+//! leaves out the network. Until then no block may stay in memory, and from then on there is no limit.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -41,7 +42,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let params = [("grace".into(), grace.clone())].into();
     let spec = JobSpec { partitions: Some(1), params, ..JobSpec::default() };
     let cache = Box::new(UnnamedFile::new(std::env::temp_dir()));
-    let memory = Memory::new(Budget::new(0), cache, Sizes::USUAL, 1);
+    let budget = Budget::new(0);
+    let memory = Memory::new(budget.clone(), cache, Sizes::USUAL, 1);
     let mut job = Rehearsal::with(BILLING, &spec)?.with_memory(memory);
     for second in 0..seconds {
         let (ts, shown) = (START_MS + 1000 * second, second * rate..(second + 1) * rate);
@@ -59,9 +61,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let [memory, changelog, archives] =
         [job.memory_bytes(), job.changelog_bytes() as u64, job.archive_bytes() as u64]
             .map(megabytes);
+    budget.allow(usize::MAX);
     let takeover = |number: u64| {
         let start = Instant::now();
         job.crash();
+        let running = start.elapsed().as_millis();
         for stream in ["impressions", "clicks"] {
             send(
                 &mut job,
@@ -71,7 +75,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             );
         }
         assert_eq!(job.take_records("charges").len(), 1);
-        (start.elapsed().as_millis(), megabytes(job.restored_bytes()))
+        ((running, start.elapsed().as_millis()), megabytes(job.restored_bytes()))
     };
     let takeovers = [0, 1, 2].map(takeover);
     println!(

@@ -1,7 +1,8 @@
 //! Taking over without reading all of the state, and getting the rest when it is needed.
 //!
 //! The last marker says [where the recent ones start](Task::recent_start). The task replays those, and
-//! then [fetches](Task::poll_fetch) the sealed indexes of its large stores. From then on it runs. An
+//! then [fetches](Task::poll_fetch) the sealed indexes of its large stores. From then on it runs, and
+//! builds its indexes in memory from them a little in each turn. An
 //! event whose entry is not here is deferred, with all that comes after it, and the task takes no more
 //! input and does not commit until the entries have been [supplied](Task::supply). All that one turn's
 //! input lacks is fetched at once, so that costs one round trip to the task's own shard.
@@ -16,6 +17,8 @@ use super::{Task, TaskError};
 
 /// The most blocks that one store moves to the cache in a sweep.
 const SWEEP_SPILL_BLOCKS: usize = 512;
+/// A task that is building its indexes has a turn this often, even if it has no input.
+const INDEXING_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Task {
     /// Has a task that has no state yet use a worker's budget and cache.
@@ -59,6 +62,14 @@ impl Task {
         self.changelog.arenas().for_each(|mut arena| arena.fetch_indexes());
     }
 
+    /// Goes on building the index of one store from the sealed ones that it has read.
+    pub(super) fn build_indexes(&mut self, now: Duration) {
+        if self.indexing_due.is_some() {
+            let has_more = self.changelog.arenas().any(|mut arena| arena.enter_some_staged());
+            self.indexing_due = has_more.then_some(now + INDEXING_INTERVAL);
+        }
+    }
+
     /// The next part of its changelog, or of an ancestor's, that it wants read.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
         self.changelog.poll_fetch().map(|it| if it.is_page { it } else { self.route(it) })
@@ -91,9 +102,12 @@ impl Task {
     }
 
     /// Moves some state to the cache if the worker is over its budget. A task that is written to does
-    /// so by itself.
+    /// so by itself. The same goes for a standby's building of its indexes.
     pub fn spill(&mut self) {
-        self.changelog.arenas().for_each(|mut arena| arena.spill(SWEEP_SPILL_BLOCKS));
+        for mut arena in self.changelog.arenas() {
+            arena.spill(SWEEP_SPILL_BLOCKS);
+            arena.enter_some_staged();
+        }
     }
 }
 

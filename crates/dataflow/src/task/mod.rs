@@ -127,6 +127,8 @@ pub struct Task {
     /// How many slices of its changelog it has replayed or fetched.
     pub restored_slices: u64,
     pub(crate) restored_bytes: u64,
+    /// Set while it may have indexes to build.
+    indexing_due: Option<Duration>,
     last_replayed: Position,
 }
 
@@ -273,6 +275,7 @@ impl Task {
             reading_lane: None,
             restored_slices: 0,
             restored_bytes: 0,
+            indexing_due: None,
             last_replayed: Position::default(),
             readers: AnnouncementSender::all(&wiring, &lanes, number),
             writers,
@@ -346,6 +349,7 @@ impl Task {
 
     /// Sets its clocks, and whatever else follows from what its stores have.
     fn start(&mut self) {
+        self.indexing_due = Some(Duration::ZERO);
         archives::assign_tags(&self.wiring, self.id.index, &self.lanes);
         self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
         for lane in &mut self.lanes {

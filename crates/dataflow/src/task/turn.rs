@@ -28,6 +28,7 @@ impl Task {
             return Ok(());
         }
         self.require_state_to_move();
+        self.build_indexes(now);
         // Paced work that has only just fallen due is not left over.
         let is_behind =
             self.lanes.iter().any(|lane| lane.wake.is_some_and(|wake| wake <= last_turn));
@@ -120,7 +121,7 @@ impl Task {
             (false, true) => Some(Duration::ZERO),
             (false, false) => {
                 let wakes = self.lanes.iter().filter_map(|lane| lane.wake);
-                wakes.chain(self.probation.deadline()).min()
+                wakes.chain(self.probation.deadline()).chain(self.indexing_due).min()
             }
         }
     }

@@ -53,7 +53,7 @@ pub(super) struct Summary {
 pub(super) struct Block {
     pub body: Body,
     pub summary: Summary,
-    /// How many fingerprints of the index in memory point at it.
+    /// How many fingerprints of the index in memory point at it, or are staged.
     pub indexed: u32,
     /// The part of its weight that has not been written again. After a replay it is an estimate.
     pub live_bytes: u32,
@@ -68,6 +68,7 @@ pub(super) struct Blocks {
     resident_bytes: usize,
     /// How many blocks are only in the log.
     in_log: usize,
+    unknown: usize,
     /// The last block that was read from the cache, and its bytes.
     last_read: (Option<u64>, Vec<u8>),
 }
@@ -94,7 +95,16 @@ pub(super) fn read_cached(
 impl Blocks {
     pub fn new(memory: Memory, first: u64) -> Self {
         let (blocks, evictable, last_read) = Default::default();
-        Self { memory, first, blocks, evictable, resident_bytes: 0, in_log: 0, last_read }
+        Self {
+            memory,
+            first,
+            blocks,
+            evictable,
+            resident_bytes: 0,
+            in_log: 0,
+            unknown: 0,
+            last_read,
+        }
     }
 
     #[inline]
@@ -121,6 +131,10 @@ impl Blocks {
         self.in_log == 0
     }
 
+    pub fn unknown_blocks(&self) -> usize {
+        self.unknown
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let lists = self.blocks.capacity() * size_of::<Block>() + self.evictable.capacity() * 8;
         self.resident_bytes + lists + self.last_read.1.capacity()
@@ -132,6 +146,7 @@ impl Blocks {
         if len > self.blocks.capacity() {
             self.blocks.reserve_exact(len + len / 8 - self.blocks.len());
         }
+        self.unknown += len - self.blocks.len();
         self.blocks.resize_with(len, Block::default);
     }
 
@@ -159,7 +174,8 @@ impl Blocks {
             Body::InMemory(_) => self.resident_bytes -= bytes,
             Body::InLog => self.in_log -= 1,
             Body::InCache(extent) => self.memory.cache().free(extent),
-            Body::Unknown | Body::Dropped => {}
+            Body::Unknown => self.unknown -= 1,
+            Body::Dropped => {}
         }
         self.memory.budget().recount(before, self.resident_bytes);
     }

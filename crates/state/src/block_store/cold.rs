@@ -12,10 +12,10 @@ use std::ops::Range;
 
 use super::BlockStore;
 use super::blocks::{Block, Body};
-use super::run::{ORDER_END, Probe, Run, Unsorted};
+use super::run::{ORDER_END, Probe, Run};
 use crate::encoding::Time;
 
-const RUNS: u64 = 8;
+pub(super) const RUNS: u64 = 8;
 /// How often in the least age the blocks are looked through for those that have become cold.
 const SCANS: u64 = 128;
 /// Nothing counts as cold unless over one block in this many does. It would save too little.
@@ -31,8 +31,6 @@ pub(super) struct Cold {
     runs_end: u64,
     runs: Vec<Run>,
     moving: Option<Move>,
-    /// What sealed indexes have given for the next run, and of how many blocks.
-    loading: Option<(Box<Unsorted>, u64)>,
     scanned_at: Option<Time>,
     moved_at: Option<Time>,
 }
@@ -60,6 +58,14 @@ impl Cold {
         }
         let probe = Probe::new(fingerprint);
         self.runs.iter().filter(|run| run.may_have(&probe)).filter_map(|run| run.get(&probe)).max()
+    }
+
+    pub fn add(&mut self, run: Run) {
+        self.runs.push(run);
+    }
+
+    pub fn abandon_move(&mut self) {
+        self.moving = None;
     }
 
     pub fn forget_before(&mut self, first: u64) {
@@ -93,7 +99,9 @@ impl BlockStore {
 
     /// Does one small step of moving what is cold out of memory. Says whether there was one to do.
     pub fn cool(&mut self) -> bool {
-        if self.least_age() == 0 || self.is_archived_soon() {
+        if self.enter_staged_if_all_came() {
+            return true;
+        } else if self.least_age() == 0 || self.is_archived_soon() {
             return false;
         }
         if self.is_due(self.cold.scanned_at, SCANS) {
@@ -105,6 +113,10 @@ impl BlockStore {
             self.ring.spill_block(next);
             self.cold.spilled_end = next + 1;
             return true;
+        }
+        // A replay of the whole changelog has unknown blocks until its end, and awaits no index for them.
+        if self.staged.is_some() {
+            return !self.is_fetching() && self.is_move_due() && self.enter_staged_group();
         }
         let Some(moving) = self.cold.moving.take().or_else(|| self.start_move()) else {
             return false;
@@ -139,10 +151,14 @@ impl BlockStore {
         }
     }
 
+    fn is_move_due(&self) -> bool {
+        self.cold.end >= self.indexed().start + self.sizes().index_blocks as u64
+            && self.is_due(self.cold.moved_at, RUNS)
+    }
+
     fn start_move(&mut self) -> Option<Move> {
         let (first, end) = (self.indexed().start, self.cold.end);
-        if end < first + self.sizes().index_blocks as u64 || !self.is_due(self.cold.moved_at, RUNS)
-        {
+        if !self.is_move_due() {
             return None;
         }
         self.cold.moved_at = Some(self.clocks.age);
@@ -169,46 +185,5 @@ impl BlockStore {
         tracing::debug!(first, end, "moved the index of cold blocks to the cache");
         self.cold.runs_end = end;
         self.cold.runs.push(run);
-    }
-
-    /// Enters the fingerprints of a block from a sealed index.
-    pub(super) fn load_fingerprints(&mut self, number: u64, bytes: &[u8]) {
-        let fingerprints = || bytes.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it));
-        if number >= self.cold.runs_end {
-            // A move would miss those that go to the parts behind it.
-            self.cold.moving = None;
-            self.index.warm(fingerprints());
-            for fingerprint in fingerprints() {
-                if let Some(earlier) = self.point(fingerprint, number) {
-                    self.discount_one(earlier);
-                }
-            }
-            if self.ring.get(number).is_some_and(|block| block.indexed == 0) {
-                self.drop_body(number);
-            }
-            return;
-        }
-        let first = self.ring.live().start;
-        let (items, blocks) =
-            self.cold.loading.get_or_insert_with(|| (Unsorted::new(first).into(), 0));
-        fingerprints().for_each(|fingerprint| items.add(fingerprint, number));
-        *blocks += 1;
-        if *blocks > (self.cold.runs_end - first) / RUNS {
-            self.finish_loading();
-        }
-    }
-
-    /// Makes the fingerprints that have been loaded searchable, once no more are on their way.
-    pub(super) fn finish_loading_unless_fetching(&mut self) {
-        if !self.is_fetching() {
-            self.finish_loading();
-        }
-    }
-
-    fn finish_loading(&mut self) {
-        if let Some((items, blocks)) = self.cold.loading.take() {
-            tracing::debug!(blocks, "loaded the index of cold blocks into the cache");
-            self.cold.runs.push(items.into_run(self.ring.memory.clone()));
-        }
     }
 }

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use tagline_log::Position;
 
-use super::blocks::{Body, UNLOGGED};
+use super::blocks::UNLOGGED;
 use super::cutoff::LoggedClocks;
 use super::entry::{Header, entry_at, header_bytes};
 use super::handover::INHERITED;
@@ -141,7 +141,7 @@ impl BlockStore {
 
     /// Whether a replay has left no live block unaccounted for.
     pub fn is_restored(&self) -> bool {
-        self.ring.iter().all(|(_, block)| !matches!(block.body, Body::Unknown))
+        self.ring.unknown_blocks() == 0
     }
 
     /// The place and position of the marker in which each block starts, if that is saved.
@@ -278,7 +278,8 @@ impl Store for BlockStore {
         let open = self.open.map_or(0, |_| self.ring.memory.sizes().block_bytes);
         let blocks = self.ring.memory_bytes() + open + self.unlogged.bytes.capacity();
         let archive = self.archive.as_ref().map_or(0, |it| it.memory_bytes());
-        blocks + self.index.memory_bytes() + self.cold.memory_bytes() + lists + archive
+        let staged = self.staged.as_ref().map_or(0, |it| it.memory_bytes());
+        blocks + self.index.memory_bytes() + staged + self.cold.memory_bytes() + lists + archive
     }
 
     fn oldest(&mut self) -> Option<u64> {

@@ -62,6 +62,7 @@ impl BlockStore {
 
     /// Visits the entries of each block that has one which expires after `time`. Gives the greatest expiry in the others.
     pub fn visit_blocks_after(&mut self, time: Time, mut visit: impl FnMut(Entry<'_>)) -> Time {
+        self.enter_all_staged();
         let mut greatest = Time::MIN;
         for number in self.ring.live() {
             match self.ring.get(number).expect("it is live") {
@@ -125,7 +126,7 @@ impl BlockStore {
         // An arena that was empty when its task changed hands starts again from block 0.
         if self.ring.live().is_empty() {
             self.ring = Blocks::new(self.ring.memory.clone(), first);
-            (self.index, self.cold, self.seals, self.reviews) = Default::default();
+            (self.index, self.cold, self.staged, self.seals, self.reviews) = Default::default();
         }
     }
 

@@ -160,8 +160,6 @@ impl BlockStore {
                 }
             }
         }
-        // A span that was trimmed has no index, and may have been the last that was awaited.
-        self.finish_loading_unless_fetching();
         Ok(match self.ring.get(number).map(|block| &block.body) {
             Some(Body::Unknown) => false,
             Some(Body::InLog) => self.is_replaying,

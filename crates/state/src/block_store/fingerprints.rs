@@ -177,6 +177,9 @@ impl Part {
     }
 
     fn of(depth: u32, first: u64, items: &[(u32, u64)], room: usize) -> Self {
+        if items.is_empty() && room == 0 {
+            return Self { depth, base: first, ..Self::default() };
+        }
         let mut part = Self::new(depth, first, room.max(items.len() + 1));
         for &(fingerprint, block) in items {
             part.add(fingerprint, block);
@@ -192,11 +195,13 @@ pub(super) struct Fingerprints {
     len: usize,
     buckets: usize,
     next_to_shrink: usize,
+    /// How many items it will have once all are [loaded](Fingerprints::load).
+    expected: usize,
 }
 
 impl Default for Fingerprints {
     fn default() -> Self {
-        Self { parts: vec![Part::default()], len: 0, buckets: 0, next_to_shrink: 0 }
+        Self { parts: vec![Part::default()], len: 0, buckets: 0, next_to_shrink: 0, expected: 0 }
     }
 }
 
@@ -237,21 +242,12 @@ impl Fingerprints {
         }
     }
 
-    /// Reads each fingerprint's bucket in a loop of its own, so that the cache misses overlap.
-    pub fn warm(&self, fingerprints: impl Iterator<Item = u32>) {
-        let len_at_home = |fingerprint| {
-            let part = &self.parts[self.part(fingerprint)];
-            if part.len == 0 { 0 } else { part.buckets[part.home(fingerprint)].len }
-        };
-        std::hint::black_box(fingerprints.map(len_at_home).fold(0, u16::wrapping_add));
-    }
-
     /// Points the fingerprint at `block`, unless it points at a later one. Gives the live block that
     /// it pointed at.
     #[inline]
     pub fn raise(&mut self, fingerprint: u32, block: u64, live: Range<u64>) -> Option<u64> {
         if !self.parts[self.part(fingerprint)].has_room_for(block) {
-            self.make_room(fingerprint, &live);
+            self.make_room(fingerprint, &live, 0);
         }
         let number = self.part(fingerprint);
         let part = &mut self.parts[number];
@@ -265,18 +261,27 @@ impl Fingerprints {
         Some(before).filter(|&before| before >= live.start)
     }
 
-    #[cold]
-    fn make_room(&mut self, fingerprint: u32, live: &Range<u64>) {
-        self.split_for(self.len.min((self.parts.len() + 1) * PART_ITEMS), live);
-        self.rebuild(self.part(fingerprint), live.start, 0);
+    /// The same for one of the items that it [expects](Fingerprints::expect). A part that is full gets room for
+    /// all of its share, which spares rebuilding it many times.
+    #[inline]
+    pub fn load(&mut self, fingerprint: u32, block: u64, live: Range<u64>) -> Option<u64> {
+        if !self.parts[self.part(fingerprint)].has_room_for(block) {
+            self.make_room(fingerprint, &live, self.expected);
+        }
+        self.raise(fingerprint, block, live)
     }
 
-    /// Makes room for this many items at once, which spares rebuilding each part many times.
-    pub fn reserve(&mut self, items: usize, live: Range<u64>) {
+    #[cold]
+    fn make_room(&mut self, fingerprint: u32, live: &Range<u64>, items_in_all: usize) {
+        self.split_for(self.len.min((self.parts.len() + 1) * PART_ITEMS), live);
+        let number = self.part(fingerprint);
+        self.rebuild(number, live.start, (items_in_all >> self.parts[number].depth).max(1));
+    }
+
+    /// Makes the parts for this many items. They take no memory until items come.
+    pub fn expect(&mut self, items: usize, live: Range<u64>) {
         self.split_for(items, &live);
-        for number in 0..self.parts.len() {
-            self.rebuild(number, live.start, items >> self.parts[number].depth);
-        }
+        self.expected = items;
     }
 
     /// Rebuilds one part if most items are dead, as when input has stopped.

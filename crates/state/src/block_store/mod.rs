@@ -27,6 +27,7 @@ mod fingerprints;
 mod handover;
 mod run;
 mod sealed_index;
+mod staged;
 #[cfg(test)]
 mod tests;
 
@@ -49,6 +50,7 @@ use expiry::{Reviews, review_time};
 use fetch::Fetches;
 use fingerprints::Fingerprints;
 use sealed_index::SealedIndexes;
+use staged::Staged;
 
 pub(crate) use archive::drain;
 pub use archive::{ArchiveStep, Drained, Page};
@@ -62,6 +64,8 @@ pub struct BlockStore {
     ring: Blocks,
     index: Fingerprints,
     cold: Cold,
+    /// There are some only for a moment after sealed indexes have been read.
+    staged: Option<Box<Staged>>,
     /// The key of the hash that makes fingerprints. Producers must not be able to tell which keys
     /// collide, so it is random. It is logged, and passes from each instance to the next.
     seed: u64,
@@ -77,7 +81,7 @@ pub struct BlockStore {
     released_end: Option<u64>,
     clocks: Clocks,
     live_bytes: u64,
-    /// How many live fingerprints the index in memory has.
+    /// How many live fingerprints the index in memory has, or are staged for it.
     live_keys: usize,
     /// The last key that was looked up, and where it is, until anything changes.
     last_lookup: (Vec<u8>, Option<Lookup>),
@@ -120,6 +124,7 @@ impl BlockStore {
             ring: Blocks::new(memory, 0),
             index: Fingerprints::default(),
             cold: Cold::default(),
+            staged: None,
             open: None,
             spare: Vec::new(),
             reviews: Reviews::default(),
@@ -173,7 +178,8 @@ impl BlockStore {
     fn block_of(&self, fingerprint: u32) -> Option<u64> {
         self.cold.warm(fingerprint);
         let number = self.index.get(fingerprint, self.indexed().start);
-        let number = number.or_else(|| self.cold.get(fingerprint))?;
+        let number = number.or_else(|| self.cold.get(fingerprint));
+        let number = number.max(self.staged.as_ref().and_then(|it| it.get(fingerprint)))?;
         self.may_hold_any(self.ring.get(number)?).then_some(number)
     }
 
@@ -373,14 +379,18 @@ impl BlockStore {
         }
         self.ring.get_mut(number).expect("it is live").indexed += 1;
         self.live_keys += 1;
-        if let Some(old) = before.and_then(|before| self.ring.get_mut(before)) {
-            old.indexed -= 1;
-            self.live_keys -= 1;
-            if old.indexed == 0 {
-                self.drop_body(before?);
-            }
+        before.inspect(|&before| self.note_superseded(before))
+    }
+
+    /// Notes that one fingerprint fewer leads to a block.
+    #[inline]
+    fn note_superseded(&mut self, number: u64) {
+        let Some(block) = self.ring.get_mut(number) else { return };
+        block.indexed -= 1;
+        self.live_keys -= 1;
+        if block.indexed == 0 {
+            self.drop_body(number);
         }
-        before
     }
 
     /// Notes that some bytes of a block are no longer live.
@@ -410,6 +420,8 @@ impl BlockStore {
 
     /// Visits the entries that are neither gone nor written again.
     pub fn for_each(&mut self, mut visit: impl FnMut(Entry<'_>)) {
+        // Otherwise each entry would scan a group.
+        self.enter_all_staged();
         let mut next = 0;
         while let Some(number) = self.visit_block_from(next, &mut visit) {
             next = number + 1;

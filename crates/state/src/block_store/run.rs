@@ -38,6 +38,10 @@ impl Probe {
         Self::at(order_of(fingerprint))
     }
 
+    pub fn order(&self) -> u64 {
+        self.order
+    }
+
     #[inline]
     fn at(order: u64) -> Self {
         let hash = order.wrapping_mul(0x9E37_79B9_7F4A_7C15);
@@ -98,11 +102,7 @@ impl Run {
     /// Adds an item, whose page must not have been stored.
     #[inline]
     pub fn add(&mut self, fingerprint: u32, block: u64) {
-        self.add_item(item(fingerprint, block - self.blocks.start));
-    }
-
-    #[inline]
-    fn add_item(&mut self, item: u64) {
+        let item = item(fingerprint, block - self.blocks.start);
         let page = share(item >> 32, self.pages.len());
         assert!(page >= self.stored_pages, "items come before their page is stored");
         let Page::InMemory(items) = &mut self.pages[page] else { unreachable!("it is not stored") };
@@ -142,6 +142,11 @@ impl Run {
         crate::cpu::prefetch(&self.filter[share(order_of(fingerprint), self.filter.len())]);
     }
 
+    /// Whether the fingerprint's page is not complete, so that the filter knows nothing of it.
+    pub fn is_filling_page_of(&self, probe: &Probe) -> bool {
+        share(probe.order, self.pages.len()) >= self.stored_pages
+    }
+
     #[inline]
     pub fn may_have(&self, probe: &Probe) -> bool {
         let Line(words) = &self.filter[share(probe.order, self.filter.len())];
@@ -176,35 +181,6 @@ impl Drop for Run {
                 self.memory.cache().free(extent);
             }
         }
-    }
-}
-
-/// Items that come in no order, on their way into a run. They are sorted into a few groups as they come,
-/// and each group into pages at the end, so both steps stay within the processor's cache.
-pub(super) struct Unsorted {
-    first: u64,
-    groups: [Vec<u64>; 64],
-}
-
-impl Unsorted {
-    pub fn new(first: u64) -> Self {
-        Self { first, groups: std::array::from_fn(|_| Vec::new()) }
-    }
-
-    #[inline]
-    pub fn add(&mut self, fingerprint: u32, block: u64) {
-        let group = share(order_of(fingerprint), self.groups.len());
-        self.groups[group].push(item(fingerprint, block - self.first));
-    }
-
-    pub fn into_run(self, memory: Memory) -> Run {
-        let mut run = Run::new(memory, self.first, self.groups.iter().map(Vec::len).sum());
-        let stretch = ORDER_END / self.groups.len() as u64;
-        for (end, group) in (1..).zip(self.groups) {
-            group.into_iter().for_each(|item| run.add_item(item));
-            run.store_before(end * stretch);
-        }
-        run
     }
 }
 

@@ -213,12 +213,12 @@ impl BlockStore {
             && let Some((last_unknown, _)) = self.ring.iter().take_while(is_unknown).last()
         {
             self.cold.expect(seal.cold_end.min(last_unknown + 1));
-            self.index.reserve(seal.live_keys, self.indexed());
+            self.index.expect(seal.live_keys, self.indexed());
         }
         self.load_seal(seal)
     }
 
-    /// Enters those blocks of an index that are live, and not known yet.
+    /// Takes in those blocks of an index that are live, and not known yet.
     pub(super) fn load_seal(&mut self, seal: &SealedIndex<'_>) -> Result<(), DecodeError> {
         let start = seal.end.checked_sub(seal.blocks.len() as u64).ok_or(DecodeError)?;
         for (number, &(summary, Fingerprints(bytes))) in (start..).zip(&seal.blocks) {
@@ -226,10 +226,12 @@ impl BlockStore {
             let Some(block) = block else { continue };
             (block.summary, block.live_bytes) = (summary, summary.weight);
             self.live_bytes += u64::from(summary.weight);
+            self.stage(number, bytes.as_chunks().0);
             self.ring.set_body(number, Body::InLog);
-            self.load_fingerprints(number, bytes);
+            if bytes.is_empty() {
+                self.drop_body(number);
+            }
         }
-        self.finish_loading_unless_fetching();
         Ok(())
     }
 }

@@ -65,7 +65,8 @@ impl Harness {
     }
 
     fn commit(&mut self) {
-        while self.arena.drop_expired_block() || self.arena.cool() {}
+        // Staged fingerprints are entered so slowly that writes, expiry and sealing all meet them.
+        while self.arena.drop_expired_block() || self.arena.cool() && self.arena.staged.is_none() {}
         self.serve_fetches();
         self.arena.prepare_commit(self.end, 0, true);
         let mut delta = Vec::new();
@@ -215,11 +216,47 @@ fn what_is_held_only_for_its_age_takes_little_memory_and_few_reads_however_long_
         for is_recent_only in [true, false] {
             store.take_over(is_recent_only);
             assert!(!is_recent_only || store.counts.log_bytes_read.get() < 6 * held);
+            while store.arena.enter_some_staged() {}
             assert!((store.arena.memory_bytes() as u64) < 4 * held);
             let mut keys = (held..2 * held).step_by(101);
             assert!(keys.all(|key| store.get(&key.to_le_bytes()).is_some()));
         }
     }
+}
+
+#[test]
+fn a_successor_starts_before_it_has_entered_its_indexes_and_finds_every_key_meanwhile() {
+    // The second has mostly cold blocks.
+    for lifetime in [600_000, 1_000] {
+        let mut store = Harness::new(Sizes::USUAL, 600_000, lifetime, ExpireBy::Floor);
+        store.feed(0..100, 2_000, lifetime);
+        let cache_bytes = store.counts.cache_bytes.replace(0);
+        store.take_over(true);
+        assert_eq!(cache_bytes > 0, lifetime == 1_000);
+        assert_eq!(store.counts.cache_bytes.get(), 0, "it waited for runs to be written");
+        let mut steps = 0;
+        while store.arena.staged.is_some() {
+            for key in (steps..210_000_i64).step_by(97) {
+                assert_eq!(store.get(&key.to_le_bytes()).is_some(), key < 200_000, "{key}");
+            }
+            steps += i64::from(store.arena.cool());
+        }
+        assert!(steps > 30, "{steps} steps");
+        assert_eq!(store.arena.live_keys < 50_000, lifetime == 1_000);
+    }
+}
+
+#[test]
+fn a_successor_without_room_stages_only_a_part_of_its_cold_index_at_once() {
+    let mut store = Harness::new(Sizes::USUAL, 600_000, 1_000, ExpireBy::Floor);
+    store.feed(0..300, 2_000, 1_000);
+    let memory = store.arena.ring.memory.clone();
+    memory.budget().allow(0);
+    store.take_over(true);
+    assert!(store.arena.memory_bytes() < 5 * 600_000, "{}", store.arena.memory_bytes());
+    assert!((0..600_000_i64).step_by(101).all(|key| store.get(&key.to_le_bytes()).is_some()));
+    drop(store);
+    assert_eq!(memory.budget().resident_bytes(), 0);
 }
 
 #[test]
