@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import accumulate
 from typing import Any
 
 from .inputs import Event, Inputs
@@ -23,10 +24,11 @@ def judge(inputs: Inputs, charges: dict[str, list[Fields]], rejects: Rejects) ->
 
 
 def _first_fault(events: list[Event], ledger: list[Fields], rejects: Rejects) -> str | None:
-    totals, read_times = [0, *(row["total"] for row in ledger)], [row["read"] for row in ledger]
+    gross = [0, *accumulate(0 if "adjustment_id" in row else row["amount"] for row in ledger)]
+    read_times = [row["read"] for row in ledger]
     rows = ((seq, row) for seq, row in enumerate(ledger, 1) if "adjustment_id" in row)
     applied: dict[str, int] = {}
-    least_seq = 0  # of those that the next adjustment can follow. The total only rises from there until it is applied
+    least_seq = 0  # of those that the next adjustment can follow
     for event in events:
         id_, amount = event.fields["adjustment_id"], event.fields["amount"]
         is_rejected = rejects["adjustments", event.partition, event.offset] > 0
@@ -35,8 +37,10 @@ def _first_fault(events: list[Event], ledger: list[Fields], rejects: Rejects) ->
             if is_rejected != (applied[id_] != amount):
                 return f"{event} follows an amount of {applied[id_]}, and {'was' if is_rejected else 'was not'} rejected"
         elif is_rejected:
-            if totals[least_seq] + amount >= 0:
-                return f"{event} was rejected at a total of {totals[least_seq]} or more"
+            # A charge that came before the last adjustment's row may have been logged too late to count for this one.
+            least = gross[bisect_left(read_times, event.sent)] + sum(applied.values())
+            if least + amount >= 0:
+                return f"{event} was rejected at a total of {least} or more"
         else:
             seq, row = next(rows, (0, {}))
             if seq <= least_seq or row["total"] < 0 or {name: row[name] for name in row.keys() - {"seq", "total", "read"}} != event.fields:

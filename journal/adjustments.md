@@ -38,10 +38,32 @@ With 72 MB of archives, a change of partitioner was refused for lack of room. Af
 The new types first made billing's definition take 21 s in a debug build on a busy machine. The probe of stored types tries 256 values at each byte that may be a kind, and went through every variant of the enclosing enums for each.
 It now takes only the variants, options and lists that have that byte.
 
+## Judging a refund in the log's order
+
+**The problem.** The ledger reads ahead, so whether a refund was too large depended on timing. A check from outside sent 200 clicks and, 5 s later, a refund of each, while the only worker was down. Between 67 and 76 refunds overtook
+their clicks and were rejected. A replay rejected 80 that the live job had applied. The reverse was possible too: a later click could overtake a refund that the live job had rejected, and pay for it.
+`bugs/scripts/adjustments` has the scripts of that check.
+
+**Decision.** Every adjustment waits until the whole join has passed its position in the log. Each charge says in which second the later of its two records was logged, and an adjustment's total leaves out later ones.
+Charges wait for nothing. These were weighed by argument, and only the last was built.
+
+1. **Read the ledger's shuffle in order.** That is the order of the join's markers and not of its input, so it cures nothing, and it doubles a charge's latency.
+2. **Hold only a refund that is too large, until age has passed it.** Age already crosses shuffles. But all of a replay's input has the age of zero, so each refund would be judged by the month's last total.
+3. **The same by positions.** That stops refunds from overtaking clicks, but not the reverse, and two refunds in different partitions would still race.
+4. **Hold all adjustments, and date the charges.** There is one path, and the verdict is a function of the log. It costs each adjustment a second or more.
+
+**The signal** (`task/positions.rs`) is not saved, since each tick makes every task say it again. That spares it all code for takeovers, rescales and replacements, but for one rule: a new task ignores it until it has drained the old generation.
+A first version sent it in slices of its own. A marker has one slice for each tag, so it was lost whenever a report went in the same marker. It is now a prefix of that slice.
+
+**Seconds of slack.** Positions follow cause and effect only within the log. A new leader stamps up to 2 s ahead, so a refund that was sent after its charge was read can have the lower position.
+An adjustment therefore counts its own second and the next two. If the total covers it sooner, it does not wait for those. The slack pays for itself: a charge that is less than 2 s ahead of the slowest task counts for every adjustment
+that can still come, so a job that keeps up stores nothing for it. After clocks were ahead and are put right, positions creep by nanoseconds, and waiting for seconds of them could take hours. So an adjustment that is over 30 s ahead of the clocks does not.
+
+**Dating a charge** needs both of its records, since a forwarded click can meet an impression that was logged long after it. A forwarded event now takes its position along, and a held impression has its second in about one more byte.
+Without adjustments, only a click that waits is a byte longer.
+
 ## What is left
 
 - `status` counts an adjustment that the ledger rejects twice among the records that were read.
 - An adjustment's id is remembered for good, in memory. That suits thousands a day, and not a stream of millions.
-- Whether a refund is too large depends on timing. A check from outside sent 200 clicks and, 5 s later, a refund of each, while the only worker was down. Between 67 and 76 refunds overtook their clicks and were
-  rejected, and none was while the worker ran. A replay rejected 80 that the live job had applied. The cure is to hold a refund that is too large until every join task has passed its position in the log,
-  with the advertiser's later adjustments behind it. That is not built. `bugs/scripts/adjustments` has the scripts of that check.
+- Which of an impression's clicks is charged can depend on timing if they are in different partitions (rule 2), and the charge is dated by that click.

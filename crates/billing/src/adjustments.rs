@@ -6,6 +6,7 @@ use tagline_stream::{LogClocks, Message, RecordContents, Source, Time};
 use crate::events::{Decoding, Id, MAX_BUDGET, timed};
 use crate::json::{Field, fields};
 use crate::ledger::Entry;
+use crate::pending::Place;
 
 const MAX_NOTE_BYTES: usize = 4096;
 
@@ -21,6 +22,7 @@ pub struct Adjustment {
     pub partition: u32,
     pub offset: u64,
     pub contents: RecordContents,
+    pub place: Place,
 }
 
 impl Adjustment {
@@ -36,7 +38,7 @@ impl Adjustment {
     pub fn decode(
         [adjustment_id, advertiser, amount, click_id, note, ts, heartbeat]: [Field<'_>; 7],
         message: &Message<'_>,
-        _: LogClocks,
+        clocks: LogClocks,
     ) -> Decoding<Entry> {
         // A record that is read from columns comes without its value, and is then decoded again with it.
         message.value.ok_or("the value is null")?;
@@ -54,6 +56,7 @@ impl Adjustment {
                 partition: message.partition,
                 offset: message.offset,
                 contents: RecordContents::of(message),
+                place: Place::new(clocks),
             })))
         })
     }

@@ -1,9 +1,10 @@
 //! What the join keeps of an impression.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Data, Id, Packed};
+use tagline_stream::{Data, Id, Packed, Time};
 
 use crate::carry::Carried;
+use crate::pending::Second;
 
 /// An impression. Its `ts` is its expiry less the attribution that the job started with.
 #[derive(Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub enum Charged {
     Yes,
     /// Not yet, and its charge is to get these fields.
     NoWith(Carried),
+    /// As `No` and `NoWith`, in a job that has adjustments. It was logged so many seconds after its `ts`.
+    NoSince(Second),
+    NoSinceWith(Second, Carried),
 }
 
 /// How a version stores [`Charged`]. Version 2 carries no fields, and has a `bool`.
@@ -29,8 +33,11 @@ pub trait ChargeFlag: Data {
 
     fn is_set(&self) -> bool;
 
-    /// Sets it, and gives the fields that it had.
-    fn set(&mut self) -> Carried;
+    /// Notes by how many seconds its impression's `ts` precedes its record, unless it is set.
+    fn note_delay(&mut self, delay: Second);
+
+    /// Sets it, and gives the fields and the delay that it had.
+    fn set(&mut self) -> (Carried, Option<Second>);
 }
 
 impl ChargeFlag for Charged {
@@ -48,11 +55,22 @@ impl ChargeFlag for Charged {
         matches!(self, Self::Yes)
     }
 
+    fn note_delay(&mut self, delay: Second) {
+        if !self.is_set() {
+            *self = match self.set().0 {
+                carried if carried.is_empty() => Self::NoSince(delay),
+                carried => Self::NoSinceWith(delay, carried),
+            };
+        }
+    }
+
     #[inline]
-    fn set(&mut self) -> Carried {
+    fn set(&mut self) -> (Carried, Option<Second>) {
         match std::mem::replace(self, Self::Yes) {
-            Self::NoWith(carried) => carried,
-            Self::No | Self::Yes => Carried::default(),
+            Self::No | Self::Yes => (Carried::default(), None),
+            Self::NoWith(carried) => (carried, None),
+            Self::NoSince(delay) => (Carried::default(), Some(delay)),
+            Self::NoSinceWith(delay, carried) => (carried, Some(delay)),
         }
     }
 }
@@ -66,9 +84,13 @@ impl ChargeFlag for bool {
         *self
     }
 
-    fn set(&mut self) -> Carried {
+    fn note_delay(&mut self, _: Second) {
+        unreachable!("version 2 has no adjustments")
+    }
+
+    fn set(&mut self) -> (Carried, Option<Second>) {
         *self = true;
-        Carried::default()
+        (Carried::default(), None)
     }
 }
 
@@ -83,10 +105,21 @@ impl<S: ChargeFlag> Held<S> {
         self.charged.is_set()
     }
 
-    /// Notes that it is charged, and gives the fields for its charge.
+    /// Notes the second in which it was logged. Beside its `ts`, that takes about one byte.
+    pub fn note_logged(&mut self, second: Second, ts: Time) {
+        self.charged.note_delay(second - ts / 1000);
+    }
+
+    /// Notes that it is charged. Gives the fields for its charge, and the second in which it was logged if that was noted.
     #[inline]
-    pub fn charge(&mut self) -> Carried {
-        self.charged.set()
+    pub fn charge(&mut self, ts: Time) -> (Carried, Option<Second>) {
+        let (carried, delay) = self.charged.set();
+        (carried, delay.map(|it| it + ts / 1000))
+    }
+
+    /// Notes that it was charged before.
+    pub fn mark_charged(&mut self) {
+        self.charged.set();
     }
 }
 

@@ -16,6 +16,7 @@ use crate::grace::Grace;
 use crate::held::{ChargeFlag, Held, pack};
 use crate::old_floors::OldFloors;
 use crate::outcomes::{Billable, Cause, Match, Outcome, Reason, Unbilled};
+use crate::pending::{Second, second_of};
 use crate::room::{RoomPolicy, WhenFull};
 use crate::version::Version;
 use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
@@ -36,6 +37,7 @@ pub struct Limits {
     pub skew: Duration,
     /// Version 2 gives up nothing.
     pub when_full: Option<WhenFull>,
+    pub has_adjustments: bool,
 }
 
 pub struct Join<V: Version> {
@@ -57,6 +59,7 @@ pub struct Join<V: Version> {
     /// The ids that may have more clicks to release.
     releases: Chores<Id>,
     room: Option<RoomPolicy>,
+    has_adjustments: bool,
 }
 
 impl<V: Version> Join<V> {
@@ -88,6 +91,7 @@ impl<V: Version> Join<V> {
             deadlines,
             releases: state.chores("unfinished releases"),
             room: limits.when_full.map(|it| RoomPolicy::new(it, limits.attribution, grace)),
+            has_adjustments: limits.has_adjustments,
             charges: V::REMEMBERS
                 .then(|| state.archived_once_with_notes("charges").without_read_back()),
         }
@@ -127,10 +131,17 @@ impl<V: Version> Join<V> {
         }
         let Impression { advertiser, cpc, steady, .. } = impression;
         let mut held = Held::new(&advertiser, cpc, novelty == Novelty::Seen, carried);
+        self.second(out).inspect(|&second| held.note_logged(second, ts));
         if self.waiting.has_any(id) {
             self.match_waiting(id, &mut held, expiry, steady, out);
         }
         self.held.insert_capped(&key, &held, expiry, self.expiry(steady));
+    }
+
+    /// Rule 9: when the event that is being handled was logged, if adjustments need to know.
+    #[inline]
+    fn second(&self, out: &Out<'_, Outcome>) -> Option<Second> {
+        (V::REMEMBERS && self.has_adjustments).then(|| second_of(out.position()))
     }
 
     /// Rules 1 and 6: whether an impression that is not held was charged before it was dropped.
@@ -187,7 +198,7 @@ impl<V: Version> Join<V> {
             self.release_and_rearm(id, out);
         } else if let Some(click) = self.waiting.charge_first(id, times.clone(), overdue) {
             self.remember_charge(&pack(id), (expiry, Some(&click.click_id)), logged);
-            charge(id, held, click, out);
+            charge(id, (held, expiry - self.expiry_offset), click, out);
             self.release_and_rearm(id, out);
         }
         self.waiting.note_impression(id, times, false);
@@ -224,14 +235,15 @@ impl<V: Version> Join<V> {
     ) {
         let (key, ts, reason) = (pack(id), out.time(), Some(Reason::NoImpression));
         let (birth, is_late) = (out.birth(), logged - ts > self.grace);
-        let mut click = Waiting { click_id, ts, reason, birth, is_late, cause: None };
+        let second = self.second(out);
+        let mut click = Waiting { click_id, ts, reason, birth, is_late, cause: None, second };
         let found = self.held.get_held(&key).or_else(|| self.find_archived(&key, ts));
         let is_found = found.is_some();
         match found.filter(|&(_, expiry)| self.click_times(expiry).contains(&ts)) {
             Some((held, _)) if held.is_charged() => click.reason = Some(Reason::Duplicate),
             Some((mut held, expiry)) => {
                 self.remember_charge(&key, (expiry, Some(&click.click_id)), logged);
-                charge(id, &mut held, click, out);
+                charge(id, (&mut held, expiry - self.expiry_offset), click, out);
                 return self.held.insert_capped(&key, &held, expiry, Time::MIN);
             }
             None => {
@@ -251,7 +263,7 @@ impl<V: Version> Join<V> {
         let is_seen =
             |it: &mut Once<_, _>| it.check_within(key, its_ts, tolerance) == Novelty::Seen;
         if !held.is_charged() && self.charges.as_mut().is_some_and(is_seen) {
-            held.charge();
+            held.mark_charged();
         }
         Some((held, expiry))
     }
@@ -261,7 +273,7 @@ impl<V: Version> Join<V> {
         let mut all = self.held.get_archived(key, self.matching_expiries(ts)).into_iter();
         let (mut first, expiry) = all.next()?;
         if all.any(|it| it.0.is_charged()) {
-            first.charge();
+            first.mark_charged();
         }
         Some((first, expiry))
     }
@@ -324,7 +336,8 @@ impl<V: Version> Join<V> {
                     || self.deadlines.has_waited(click.deadline(self.skew), click.birth)
             };
             let Some(click) = self.waiting.pop_if(id, is_due) else { return };
-            if let Waiting { click_id, ts, reason: Some(reason), is_late, cause, birth } = click {
+            if let Waiting { click_id, ts, reason: Some(reason), is_late, cause, birth, .. } = click
+            {
                 let is_unmatched = reason == Reason::NoImpression;
                 // Version 2 noted no cause. Only a late click can have come after its impression was dropped.
                 let cause = cause.unwrap_or(if is_late { Cause::Expired } else { Cause::NotSeen });
@@ -351,11 +364,17 @@ impl<V: Version> Join<V> {
     }
 }
 
-fn charge<C: ChargeFlag>(id: &Id, held: &mut Held<C>, click: Waiting, out: &mut Out<'_, Outcome>) {
-    let (advertiser, amount, carried) = (held.advertiser.text(), held.cpc, held.charge());
-    let Waiting { click_id, ts, .. } = click;
+fn charge<C: ChargeFlag>(
+    id: &Id,
+    (held, its_ts): (&mut Held<C>, Time),
+    click: Waiting,
+    out: &mut Out<'_, Outcome>,
+) {
+    let (advertiser, amount) = (held.advertiser.text(), held.cpc);
+    let (carried, its_second) = held.charge(its_ts);
+    let Waiting { click_id, ts, second, .. } = click;
     let billable = Billable { click_id, impression_id: id.clone(), advertiser, amount, ts };
-    out.emit_at(ts, Either::Left(Match { billable, carried }));
+    out.emit_at(ts, Either::Left(Match { billable, carried, second: second.max(its_second) }));
 }
 
 impl<V: Version> Process for Join<V> {

@@ -10,24 +10,38 @@ use crate::adjustments::Adjustment;
 use crate::carry::{Carried, Carry, Fields};
 use crate::events::{Budget, Id};
 use crate::outcomes::{Billable, Match};
+use crate::pending::{Pending, Second};
 use crate::version::Version;
 
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     Click(Billable),
     Budget(Budget),
-    ClickWithFields(Box<Match>),
-    CancelledBudget { advertiser: Id },
+    ClickWithFields(Box<(Billable, Carried)>),
+    CancelledBudget {
+        advertiser: Id,
+    },
     Adjustment(Box<Adjustment>),
+    /// A click in a job that has adjustments, and the second by which it and its impression had been logged.
+    DatedClick(Box<(Billable, Carried)>, Second),
 }
 
 impl Entry {
     #[inline]
-    pub fn of_click(click: Match) -> Self {
-        match click.carried.is_empty() {
-            true => Self::Click(click.billable),
-            false => Self::ClickWithFields(click.into()),
+    pub fn of_click(Match { billable, carried, second }: Match) -> Self {
+        match second {
+            Some(second) => Self::DatedClick((billable, carried).into(), second),
+            None if carried.is_empty() => Self::Click(billable),
+            None => Self::ClickWithFields((billable, carried).into()),
         }
+    }
+
+    /// The same, from a record at this position in the log.
+    pub fn at(mut self, position: Time) -> Self {
+        if let Self::Adjustment(adjustment) = &mut self {
+            adjustment.place.position = position;
+        }
+        self
     }
 
     #[inline]
@@ -36,7 +50,7 @@ impl Entry {
             Self::Click(Billable { advertiser, .. })
             | Self::Budget(Budget { advertiser, .. })
             | Self::CancelledBudget { advertiser } => advertiser,
-            Self::ClickWithFields(click) => &click.billable.advertiser,
+            Self::ClickWithFields(click) | Self::DatedClick(click, _) => &click.0.advertiser,
             Self::Adjustment(adjustment) => &adjustment.advertiser,
         }
     }
@@ -98,11 +112,11 @@ struct Account {
 /// Avro, Protobuf and Postgres hold a total in 63 bits. This leaves room for eight billion clicks of the highest price.
 const MAX_RAISED_TOTAL: u128 = 10_u128.pow(18);
 
-/// The adjustments that have been applied.
 struct Adjustments {
     stream: String,
-    /// The amount of each, for good, by its advertiser and its id.
+    /// The amount of each that was applied, for good, by its advertiser and its id.
     amounts: Table<(Id, Id), i64>,
+    pending: Pending,
 }
 
 pub struct Ledger<V> {
@@ -128,7 +142,7 @@ impl<V> Ledger<V> {
         let adjustments = adjustments.map(|stream| {
             let amounts = state.table("adjustments").seldom_read();
             state.divide_by("adjustments", |(advertiser, _): (Id, Id)| advertiser);
-            Adjustments { stream, amounts }
+            Adjustments { stream, amounts, pending: Pending::new(state) }
         });
         Self { accounts, adjustments, carry, format, version: PhantomData }
     }
@@ -141,6 +155,15 @@ impl Account {
         let (seq, total) = (self.seq + 1, self.total + u128::from(amount));
         (self.seq, self.total) = (seq, total);
         Row::Charge { click_id, impression_id, advertiser, amount, seq, total, ts, fields }
+    }
+
+    #[inline]
+    fn cut_off_if_due(&mut self, advertiser: &Id, out: &mut Out<'_, Output>) {
+        let Self { seq, total, .. } = *self;
+        if let Some(budget) = self.armed.take_if(|budget| total >= u128::from(*budget)) {
+            let advertiser = advertiser.clone();
+            out.emit(Either::Right(Either::Left(Cutoff { advertiser, budget, seq, total })));
+        }
     }
 
     /// The caller has made sure that the total does not go below zero.
@@ -157,10 +180,10 @@ impl Adjustments {
     /// Notes an adjustment that is to be applied to this total, and gives it back. Any other changes nothing.
     fn admit(
         &mut self,
-        adjustment: Box<Adjustment>,
+        adjustment: Adjustment,
         total: u128,
         out: &mut Out<'_, Output>,
-    ) -> Option<Box<Adjustment>> {
+    ) -> Option<Adjustment> {
         let (key, amount) = (adjustment.key(), adjustment.amount);
         let error = match self.amounts.get(&key).map(|it| *it) {
             Some(applied) if applied == amount => return None,
@@ -176,7 +199,7 @@ impl Adjustments {
                 return Some(adjustment);
             }
         };
-        let Adjustment { partition, offset, contents, .. } = *adjustment;
+        let Adjustment { partition, offset, contents, .. } = adjustment;
         let reject = Reject { stream: self.stream.clone(), partition, offset, error };
         out.emit(Either::Right(Either::Right((reject, contents))));
         None
@@ -184,6 +207,12 @@ impl Adjustments {
 }
 
 impl Adjustment {
+    /// Whether this total, and any that a few seconds of charges can add up to, allows its amount.
+    fn is_safe_at(&self, total: u128) -> bool {
+        let after = total.checked_add_signed(self.amount.into());
+        after.is_some_and(|it| self.amount <= 0 || it <= MAX_RAISED_TOTAL / 2)
+    }
+
     fn key(&self) -> (Id, Id) {
         (self.advertiser.clone(), self.adjustment_id.clone())
     }
@@ -203,10 +232,14 @@ impl<V: Version> Process for Ledger<V> {
         };
         let entry = match entry.into() {
             Entry::Adjustment(adjustment) => {
-                let total = accounts.get(advertiser).map_or(0, |it| it.total);
                 let adjustments = adjustments.as_mut().expect("this task has yet to be upgraded");
-                let Some(adjustment) = adjustments.admit(adjustment, total, out) else { return };
-                Entry::Adjustment(adjustment)
+                return adjustments.pending.add(*adjustment);
+            }
+            Entry::DatedClick(click, second) => {
+                if let Some(adjustments) = adjustments {
+                    adjustments.pending.note_charge(advertiser, second, click.0.amount);
+                }
+                Entry::ClickWithFields(click)
             }
             other => other,
         };
@@ -216,24 +249,37 @@ impl<V: Version> Process for Ledger<V> {
                 out.emit(Either::Left(account.charge(click, fields(Carried::default()))));
             }
             Entry::ClickWithFields(click) => {
-                out.emit(Either::Left(account.charge(click.billable, fields(click.carried))));
+                out.emit(Either::Left(account.charge(click.0, fields(click.1))));
             }
-            Entry::Adjustment(adjustment) => out.emit(Either::Left(account.adjust(*adjustment))),
             Entry::Budget(Budget { budget, .. }) => account.armed = Some(budget),
             Entry::CancelledBudget { .. } => account.armed = None,
+            Entry::Adjustment(_) | Entry::DatedClick(..) => unreachable!("it was handled above"),
         }
-        let Account { seq, total, .. } = *account;
-        if let Some(budget) = account.armed.take_if(|budget| total >= u128::from(*budget)) {
-            let advertiser = advertiser.clone();
-            out.emit(Either::Right(Either::Left(Cutoff { advertiser, budget, seq, total })));
+        account.cut_off_if_due(advertiser, out);
+    }
+
+    fn on_position(&mut self, advertiser: &Id, out: &mut Out<'_, Output>) {
+        let adjustments = self.adjustments.as_mut().expect("only these have timers");
+        let total = self.accounts.get(advertiser).map_or(0, |it| it.total);
+        let due = adjustments.pending.take_due(advertiser, total, Adjustment::is_safe_at);
+        if let Some(adjustment) = due.and_then(|(it, counted)| adjustments.admit(it, counted, out))
+        {
+            let mut account = self.accounts.entry(advertiser);
+            out.emit_at(adjustment.ts, Either::Left(account.adjust(adjustment)));
+            account.cut_off_if_due(advertiser, out);
         }
     }
 
-    fn prefetch(&mut self, advertiser: &Id, entry: &Self::In) {
+    fn prefetch(&mut self, advertiser: &Id, _: &Self::In) {
         self.accounts.prefetch(advertiser);
-        if let Some((adjustments, adjustment)) = self.adjustments.as_mut().zip(V::adjustment(entry))
+    }
+
+    fn prefetch_timer(&mut self, advertiser: &Id) {
+        self.accounts.prefetch(advertiser);
+        if let Some(adjustments) = &mut self.adjustments
+            && let Some(id) = adjustments.pending.next_id(advertiser)
         {
-            adjustments.amounts.prefetch(&adjustment.key());
+            adjustments.amounts.prefetch(&(advertiser.clone(), id));
         }
     }
 }

@@ -23,6 +23,7 @@ mod moving;
 mod old_floors;
 mod outcomes;
 mod outputs;
+mod pending;
 mod rejects;
 mod room;
 mod spend;
@@ -120,6 +121,7 @@ fn read_adjustments<V: Version>(job: &mut Job) -> Option<(String, Stream<Entry>)
     let name = Some(option::<V, String>(job, "adjustments")).filter(|it| !it.is_empty())?;
     let mapping = Mapping::new(job, "adjustments", Adjustment::FIELDS);
     let stream = job.read(mapping.source((&name, Adjustment::source), Adjustment::decode));
+    let stream = stream.map_with_position(Entry::at);
     Some((job.param_if_given(&format!("input.{name}"), String::new()).unwrap_or(name), stream))
 }
 
@@ -176,7 +178,8 @@ fn define<V: Version, T: 'static>(
     }
 
     // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.
-    let limits = Limits { attribution, initial_attribution, grace, skew, when_full };
+    let limits =
+        Limits { attribution, initial_attribution, grace, skew, when_full, has_adjustments };
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (matches, unbilled) = impressions
         .key_by(|impression| impression.impression_id().clone())

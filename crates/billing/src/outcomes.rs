@@ -5,14 +5,16 @@ use tagline_stream::{Either, Time};
 
 use crate::carry::Carried;
 use crate::events::Id;
+use crate::pending::Second;
 
 pub type Outcome = Either<Match, Unbilled>;
 
 /// A click that is to be charged, with its impression's carried fields.
-#[derive(Serialize, Deserialize)]
 pub struct Match {
     pub billable: Billable,
     pub carried: Carried,
+    /// By when both had been logged, if the job has adjustments.
+    pub second: Option<Second>,
 }
 
 /// A click that is to be charged.

@@ -8,7 +8,6 @@ use std::marker::PhantomData;
 use serde::{Deserialize, Serialize};
 use tagline_stream::{Birth, Data, Job, Packed, Source, Time};
 
-use crate::adjustments::Adjustment;
 use crate::carry::{Carry, Forwarded};
 use crate::events::{Budget, BulkEvent, Id, Impression};
 use crate::held::{ChargeFlag, Charged, Held};
@@ -29,8 +28,6 @@ pub trait Version: 'static {
     fn impressions(job: &mut Job, carry: &Carry) -> Source<Self::Impression>;
 
     fn advertiser(entry: &Self::LedgerEntry) -> &Id;
-
-    fn adjustment(entry: &Self::LedgerEntry) -> Option<&Adjustment>;
 }
 
 pub struct Version3<I = Impression>(PhantomData<I>);
@@ -50,10 +47,6 @@ impl<I: Forwarded> Version for Version3<I> {
     #[inline]
     fn advertiser(entry: &ledger::Entry) -> &Id {
         entry.advertiser()
-    }
-
-    fn adjustment(entry: &ledger::Entry) -> Option<&Adjustment> {
-        if let ledger::Entry::Adjustment(adjustment) = entry { Some(adjustment) } else { None }
     }
 }
 
@@ -75,10 +68,6 @@ impl Version for Version2 {
         let (LedgerEntry2::Click(Billable { advertiser, .. })
         | LedgerEntry2::Budget(Budget { advertiser, .. })) = entry;
         advertiser
-    }
-
-    fn adjustment(_: &LedgerEntry2) -> Option<&Adjustment> {
-        None
     }
 }
 
@@ -126,7 +115,7 @@ impl From<Waiting> for Waiting2 {
 
 impl From<Waiting2> for Waiting {
     fn from(Waiting2 { click_id, ts, reason, birth, is_late }: Waiting2) -> Self {
-        Self { click_id, ts, reason, birth, is_late, cause: None }
+        Self { click_id, ts, reason, birth, is_late, cause: None, second: None }
     }
 }
 

@@ -12,6 +12,7 @@ use tagline_stream::{Birth, Keys, Queues, State, Table, Time};
 use crate::click_queues::ClickQueues;
 use crate::events::Id;
 use crate::outcomes::{Cause, Reason};
+use crate::pending::Second;
 use crate::version::Version;
 
 /// A queue is searched as a tree, in which each node covers this many clicks or smaller nodes.
@@ -31,6 +32,8 @@ pub struct Waiting {
     pub is_late: bool,
     /// Why it matched nothing when it came. Version 2 did not note that.
     pub cause: Option<Cause>,
+    /// When it was logged, if the job has adjustments.
+    pub second: Option<Second>,
 }
 
 impl Waiting {

@@ -69,8 +69,12 @@ fn one_that_would_go_below_zero_is_rejected_and_can_be_sent_again() {
     let mut job = with_a_total_of(100);
     adjust(&mut job, "r", "acme", -101);
     adjust(&mut job, "r", "nobody", -1);
-    let errors = [100, 0].map(|it| format!("amount would take the total of {it} below zero"));
-    assert_eq!(column(&mut job, "rejects", "error"), errors);
+    let mut errors = column(&mut job, "rejects", "error");
+    errors.sort_by_key(Value::to_string);
+    assert_eq!(
+        errors,
+        [0, 100].map(|it| format!("amount would take the total of {it} below zero"))
+    );
     assert_eq!(job.look_up::<Value>("accounts", "nobody").unwrap(), None);
     adjust(&mut job, "fee", "acme", 1);
     adjust(&mut job, "r", "acme", -101);
@@ -186,9 +190,9 @@ fn adjustments_may_be_protobuf_with_other_names_and_so_may_their_rows() {
 #[test]
 fn an_upgrade_cannot_take_the_stream_away_or_give_it_a_second_use() {
     let mut job = with_a_total_of(1);
-    for other in ["", "other"] {
+    for (other, lost) in [("", "returned rejects"), ("other", "input refunds")] {
         let refusal = job.upgrade_with(BILLING, &[("adjustments", other)]).unwrap_err().to_string();
-        assert!(refusal.contains("input refunds would be gone"), "{refusal}");
+        assert!(refusal.contains(&format!("{lost} would be gone")), "{refusal}");
     }
     for used in ["clicks", "charges"] {
         assert!(start(BILLING, &[]).upgrade_with(BILLING, &[("adjustments", used)]).is_err());

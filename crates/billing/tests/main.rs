@@ -17,6 +17,7 @@ mod model;
 mod pages;
 mod placement;
 mod producers;
+mod refund_order;
 mod reject_values;
 mod remembering;
 mod repartitioning;

@@ -27,8 +27,8 @@ mod watermark;
 
 pub use api::{
     AgedTimers, Birth, Chores, Definition, Either, Job, Keyed, Movable, NumberedFields, Out,
-    Placement, Process, Reject, Shortage, Side, Sink, SortedLists, Source, State, Stream,
-    TableSource, Timers, Unfinished, VersionedTable,
+    Placement, PositionTimers, Process, Reject, Shortage, Side, Sink, SortedLists, Source, State,
+    Stream, TableSource, Timers, Unfinished, VersionedTable,
 };
 pub use api::{INPUT_PARAM, SCHEMA_PARAM};
 pub use api::{RecordContents, RejectedRecord};

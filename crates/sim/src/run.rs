@@ -58,6 +58,8 @@ pub enum Subject {
     Archive,
     /// A job whose ledger rejects some records, as billing's does adjustments. Some seeds grow, rescale, or are restored.
     Rejects,
+    /// A job that waits for positions in the log, as billing's adjustments do. Some seeds grow, rescale or replace it.
+    Positions,
     /// A job with windows over another job's windows. In some seeds either is rescaled, or the first moves.
     Chain,
     /// Idempotent producers, on shards that soon forget them.
@@ -143,6 +145,7 @@ impl SeededRun {
                     | Subject::Age
                     | Subject::Shedding
                     | Subject::Tables
+                    | Subject::Positions
                     | Subject::Lookups
                     | Subject::Retention
                     | Subject::Compaction
@@ -182,6 +185,7 @@ impl SeededRun {
             Subject::Age => jobs::age::play(&mut world, false),
             Subject::Lookups => jobs::lookups::play(&mut world),
             Subject::Tables => jobs::tables::play(&mut world),
+            Subject::Positions => jobs::positions::play(&mut world),
             Subject::Links => jobs::cut_links::play(&mut world),
             Subject::Retention => retention::play(&mut world),
             Subject::Compaction => retention::compaction::play(&mut world),

@@ -21,7 +21,7 @@ pub use tagline_dataflow::{
     Movable, Out, Params, Placement, Process, Reject, Sessions, Side, Sink, Source, State, Stream,
     Timers, Window, Windowed,
 };
-pub use tagline_dataflow::{AsOf, SortedLists, TableSource, VersionedTable};
+pub use tagline_dataflow::{AsOf, PositionTimers, SortedLists, TableSource, VersionedTable};
 #[doc(hidden)]
 pub use tagline_dataflow::{ClusterFormat, DistinctSets, OperatorIdentity, Unfinished};
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};

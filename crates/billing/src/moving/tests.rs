@@ -27,6 +27,7 @@ fn join<const CHECKS: bool>(job: &mut Job) {
         false => impressions.already_partitioned().connect(clicks.already_partitioned()),
     };
     let limits = Limits {
+        has_adjustments: false,
         when_full: None,
         attribution: MINUTE,
         initial_attribution: MINUTE,

@@ -112,6 +112,7 @@ impl Job {
         graph.separate_carriers();
         graph.choose_row_stamps();
         graph.order_sources();
+        graph.check_position_timers()?;
         graph.last_announcing_stage = graph.last_stage_announcing_age();
         graph.adjustable = self.adjustable;
         graph.fixed = self.known.into_iter().collect();

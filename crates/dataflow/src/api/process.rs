@@ -19,6 +19,7 @@ use super::arrivals::Arrivals;
 use super::chores::Chores;
 use super::dated_timers::DatedTimers;
 use super::keyed::Keyed;
+use super::position_timers::PositionTimers;
 use super::shortage::Shortage;
 use super::stream::Stream;
 use super::timers::{Side, TimerSignals, Timers};
@@ -37,6 +38,8 @@ const BLOCK_FUEL: usize = 16;
 const COOLING_FUEL: usize = 64;
 /// The fuel that one chore takes.
 const CHORE_FUEL: usize = 128;
+/// The fuel that one position timer takes.
+const POSITION_FUEL: usize = 8;
 /// The fuel that one step of background work takes.
 const BACKGROUND_FUEL: usize = 8;
 
@@ -66,6 +69,9 @@ pub trait Process: 'static {
     /// Does one of its [`Chores`].
     fn on_chore(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
 
+    /// Handles one of its [`PositionTimers`]. [`Out::time`] is the timer's position, in milliseconds.
+    fn on_position(&mut self, _key: &Self::Key, _out: &mut Out<'_, Self::Out>) {}
+
     /// Called when the log's disks are short of room, so that the process can give up some state. If it does not, and
     /// they fill, producers are refused. Only processes that come before the job's first shuffle are called.
     ///
@@ -91,7 +97,7 @@ pub trait Process: 'static {
     /// lookups wait for memory together. It must do nothing but announce keys.
     fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
 
-    /// As [`Process::prefetch`], for the next call of [`Process::on_timer`] or [`Process::on_chore`].
+    /// As [`Process::prefetch`], for the next call of [`Process::on_timer`], [`Process::on_chore`] or [`Process::on_position`].
     fn prefetch_timer(&mut self, _key: &Self::Key) {}
 
     /// Announces the lookups in [archives](State::archived) that handling this event will make, by calling
@@ -158,6 +164,12 @@ impl<T> Out<'_, T> {
         Birth(self.step.birth())
     }
 
+    /// The [position](PositionTimers) of the record that is being handled, before the job's first shuffle. Unless
+    /// the job has position timers, that of a forwarded event may be later.
+    pub fn position(&self) -> Time {
+        self.step.position()
+    }
+
     /// The watermark of all the process's input, as of this very record or timer.
     ///
     /// Without timers or expiring state, events from several partitions do not wait for each other, so
@@ -203,6 +215,7 @@ pub struct State<K> {
     young_timers: Vec<Rc<RefCell<YoungTimers<K>>>>,
     arrivals: Vec<(Rc<RefCell<Arrivals>>, Counted)>,
     chores: Vec<Chores<K>>,
+    position_timers: Vec<PositionTimers<K>>,
     arenas: Vec<Rc<RefCell<BlockStore>>>,
     pub(super) archives: Archives,
     evictors: Vec<Evictor>,
@@ -474,6 +487,28 @@ impl<K: Key> State<K> {
         Chores(agenda)
     }
 
+    /// Timers that wait for the job's first stage to pass a position in the log.
+    ///
+    /// The process must come after exactly one shuffle, whose events do not wait for the watermark. The job then reads
+    /// no source [ahead](super::Source::ahead), and its tasks commit a few times for each tick even when they are idle.
+    pub fn position_timers(&mut self, name: &str) -> PositionTimers<K> {
+        let agenda = Rc::new(RefCell::new(TimeQueue::new()));
+        let view = TimeQueue::view(agenda.clone());
+        self.keep::<K, ()>("position timers", name, agenda.clone(), view);
+        self.may_divide_last(Division::by_timed_key::<K>());
+        let graph = &mut *self.graph.borrow_mut();
+        let shuffles = graph.shuffles.iter().enumerate();
+        let feeding = shuffles.filter(|it| self.clock.follows(&it.1.received));
+        graph.positioned_shuffles.extend(feeding.map(|it| it.0));
+        if self.stage != 1 {
+            graph.refusal =
+                Some(format!("the position timers {name:?} must come after exactly one shuffle"));
+        }
+        let timers = || PositionTimers { agenda: agenda.clone(), passed: graph.passed.clone() };
+        self.position_timers.push(timers());
+        timers()
+    }
+
     /// Promises that while the process handles a key, it sets timers and chores only for that key, and uses
     /// only that key in each map whose keys are of its own key type.
     ///
@@ -612,6 +647,7 @@ pub(super) struct Running<P: Process> {
     side_of: Option<fn(&P::In) -> Side>,
     horizon: Grace,
     chores: Vec<Chores<P::Key>>,
+    position_timers: Vec<PositionTimers<P::Key>>,
     arenas: Vec<Rc<RefCell<BlockStore>>>,
     archives: Archives,
     /// Whether no arena has anything that is only in the log. A running task's never get more of that.
@@ -762,6 +798,24 @@ impl<P: Process> Running<P> {
         step.spend(BACKGROUND_FUEL).then(|| self.call(step, work)).is_some()
     }
 
+    /// Fires a position timer, if one is due, its state is here and the turn allows. Says whether it did.
+    fn fire_position_timer(&mut self, step: &mut OperatorContext) -> bool {
+        let first = self.position_timers.iter().find_map(|it| Some((it.due()?, it.agenda.clone())));
+        let Some((position, agenda)) = first.filter(|_| step.spend(POSITION_FUEL)) else {
+            return false;
+        };
+        let (key, ()) = agenda.borrow_mut().pop();
+        if !self.is_ready_for(|it| it.prefetch_timer(&key), |_| {}) {
+            agenda.borrow_mut().entry(position, &key);
+            return false;
+        }
+        (step.time, step.may_have_due) = (position / 1_000_000, true);
+        self.show_stores(step);
+        let (outlet, input) = (&self.outlet, &self.input);
+        self.process.on_position(&key, &mut Out { step, outlet, input, firing: None });
+        true
+    }
+
     /// Fires the first of the timers with this number, whatever the watermark. Says whether there was one.
     fn fire_early(&mut self, step: &mut OperatorContext, at: usize) -> bool {
         let time = self.timers[at].agenda.borrow().due_by(Time::MAX);
@@ -873,7 +927,9 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn do_chore(&mut self, step: &mut OperatorContext) -> bool {
-        if self.process.has_background_work() && self.do_background_work(step) {
+        if self.fire_position_timer(step)
+            || self.process.has_background_work() && self.do_background_work(step)
+        {
             return true;
         }
         let first = self.chores.iter().find_map(|it| Some((it.next()?, it)));
@@ -979,6 +1035,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             chores,
             arenas,
             evictors,
+            position_timers: Vec::new(),
             young_timers: Vec::new(),
             arrivals: Vec::new(),
             floors: Vec::new(),
@@ -1023,6 +1080,7 @@ impl<K: Key, T: Data> Keyed<K, T> {
             is_in_turn: false,
             has_unfinished: false,
             evictors,
+            position_timers: state.position_timers,
             young_timers: state.young_timers,
             arrivals: state.arrivals,
             side_of,

@@ -49,7 +49,7 @@ impl StoreEntry<'_> {
 
     /// Whether its entries fall due or expire with the watermark.
     pub fn follows_time(&self) -> bool {
-        !["a table", "queues", "chores"].contains(&self.state.kind.as_str())
+        !["a table", "queues", "chores", "position timers"].contains(&self.state.kind.as_str())
     }
 }
 

@@ -10,6 +10,7 @@ use tagline_state::Time;
 use tagline_state::schema::codec::Codec;
 use tagline_state::schema::stored_type::StoredType;
 
+use super::cluster_format::ClusterFormat;
 use super::key_sampler::KeySampler;
 use super::shuffle::Receiver;
 use super::{Graph, OperatorContext};
@@ -40,6 +41,8 @@ pub struct Route {
     pub partitions: u32,
     /// The clock that gives each event its [stamp](OperatorContext::stamp), if anything reads that.
     pub stamps: Option<Watermark>,
+    /// Set if events take their positions along, once the cluster has the format for that.
+    pub positions: Option<ClusterFormat>,
 }
 
 /// What precedes each forwarded item.
@@ -58,6 +61,8 @@ pub enum ItemKind {
     Event(usize),
     /// An entry of state, from the [`Movable`](crate::api::Movable) process with this number.
     Entry(usize),
+    /// An event and its [position](OperatorContext::position), in a job that has position timers.
+    PositionedEvent(usize, Time),
 }
 
 /// One of the two passes over a process's keys. Each says where a key's state was before the move.
@@ -104,6 +109,8 @@ impl Graph {
             forward.route.get_or_init(|| Route {
                 partitions: partitions_of(&self.inlets[forward.inlet].stream),
                 stamps: forward.arrived.needs_stamps().then_some(stamps),
+                positions: (!self.positioned_shuffles.is_empty())
+                    .then(|| self.cluster_format.clone()),
             });
         }
     }

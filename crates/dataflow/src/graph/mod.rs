@@ -56,6 +56,9 @@ pub use operator::{Due, Operator};
 /// The first format in which tasks announce their progress to the readers of their outputs.
 pub const ANNOUNCEMENT_FORMAT: u32 = 22;
 
+/// The first format in which they tell each other their positions in the log.
+pub(crate) const POSITIONS_FORMAT: u32 = 22;
+
 /// A job's parameters, as given on the command line.
 pub type Params = BTreeMap<String, String>;
 
@@ -302,6 +305,10 @@ pub struct Graph {
     pub(crate) returned_rejects: Option<Downstream<crate::api::RejectedRecord>>,
     /// Whether the job wants the keys and values of its rejects.
     pub(crate) keeps_rejected_contents: Rc<std::cell::Cell<bool>>,
+    /// The shuffles that feed a process with [position timers](crate::PositionTimers).
+    pub(crate) positioned_shuffles: BTreeSet<usize>,
+    /// See [`PositionTimers::passed`](crate::PositionTimers::passed).
+    pub(crate) passed: Rc<std::cell::Cell<Time>>,
     /// One for each output, until the job's function has returned.
     pub(crate) detours: Vec<Detour>,
     /// Each with its stage, upstream first.
@@ -430,6 +437,24 @@ impl Graph {
     /// Whether age is sent as far as this stage, for the sake of the readers of an output.
     pub(crate) fn announces_age_from(&self, stage: usize) -> bool {
         stage <= self.last_announcing_stage && self.cluster_format.has(ANNOUNCEMENT_FORMAT)
+    }
+
+    /// Whether tasks tell each other their positions in the log, and those of the events that they forward.
+    pub(crate) fn tracks_positions(&self) -> bool {
+        !self.positioned_shuffles.is_empty() && self.cluster_format.has(POSITIONS_FORMAT)
+    }
+
+    /// Events that wait in a sorter would be overtaken by the positions that cover them.
+    pub(crate) fn check_position_timers(&self) -> Result<(), crate::error::PlanError> {
+        let mut members =
+            self.positioned_shuffles.iter().flat_map(|&it| self.members(self.shuffles[it].group));
+        match members.any(|it| self.shuffles[it].received.wants_order()) {
+            true => Err(crate::error::PlanError::Unfit(
+                "position timers cannot follow a shuffle whose events wait for the watermark"
+                    .into(),
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Whether any input is read as a table.

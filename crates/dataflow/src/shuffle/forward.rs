@@ -19,9 +19,9 @@ use tagline_state::schema::stored_type::StoredType;
 use tagline_state::{Data, Key, Time};
 
 use crate::api::{Keyed, Stream};
-use crate::graph::OperatorContext;
 use crate::graph::forward::{Forward, ItemHeader, ItemKind, Route};
 use crate::graph::key_sampler::KeySampler;
+use crate::graph::{OperatorContext, POSITIONS_FORMAT};
 use crate::watermark::Watermark;
 
 /// Room for the text of nearly any key.
@@ -73,7 +73,7 @@ impl<T: Data> Stream<T> {
             Ok(())
         });
         let mut graph = self.graph.borrow_mut();
-        let kind = ItemKind::Event(graph.forwards.len());
+        let number = graph.forwards.len();
         let sampler = Rc::<RefCell<KeySampler>>::default();
         graph.aligned.push(self.inlets);
         graph.forwards.push(Forward {
@@ -88,10 +88,15 @@ impl<T: Data> Stream<T> {
             route: route.clone(),
         });
 
-        let outlet = next.outlet.clone();
+        let (outlet, own_route) = (next.outlet.clone(), route.clone());
         let deliver =
             move |step: &mut OperatorContext, partition, stamp: Option<Time>, event| match stamp {
                 _ if partition != step.outbox.lane() => {
+                    let positions = own_route.get().and_then(|it| it.positions.as_ref());
+                    let kind = match positions.is_some_and(|it| it.has(POSITIONS_FORMAT)) {
+                        true => ItemKind::PositionedEvent(number, step.position()),
+                        false => ItemKind::Event(number),
+                    };
                     let header = ItemHeader { partition, kind, logged: step.birth() };
                     send(step, header, stamp, &codec, &event);
                 }
@@ -102,7 +107,7 @@ impl<T: Data> Stream<T> {
             (next.outlet.clone(), (route.clone(), key_of.clone(), sampler.clone()));
         self.outlet.attach_batches(move |run, mut batch| {
             let (route, key_of, sampler) = &shared;
-            let Some(&Route { partitions, stamps: None }) = route.get() else { return batch };
+            let Some(&Route { partitions, stamps: None, .. }) = route.get() else { return batch };
             let (mut key, here) = (Vec::with_capacity(KEY_BYTES), run.partition());
             let misplaced = Vec::from_iter(batch.extract_if(.., |row| {
                 run.origin.move_to(row.offset);
@@ -118,7 +123,7 @@ impl<T: Data> Stream<T> {
         });
         let mut key = Vec::new();
         self.outlet.attach(move |step, event| {
-            let Route { partitions, stamps } = route.get().expect("a task sets its routes");
+            let Route { partitions, stamps, .. } = route.get().expect("a task sets its routes");
             spell_key(&mut key, &key_of(&event));
             let partition = partitioner.partition(&key, *partitions);
             sampler.borrow_mut().note(&key, partitioner, step.outbox.lane(), *partitions);

@@ -57,6 +57,7 @@ impl Graph {
     pub(crate) fn order_sources(&mut self) {
         let is_timed = |it: &Watermark| it.wants_order() || it.needs_stamps();
         if self.shuffles.iter().any(|it| it.is_serial)
+            || !self.positioned_shuffles.is_empty()
             || self.inlets.len() > 1 && self.source_clocks.iter().any(is_timed)
         {
             self.inlets.iter_mut().for_each(|inlet| inlet.feed = InputGroup::Ordered);

@@ -12,6 +12,7 @@ use tagline_metadata::lag::Progress;
 
 use super::forwarding::Forwarding;
 use super::marker::Marker;
+use super::positions::Positions;
 use super::{ANNOUNCEMENT_FORMAT, Task};
 
 /// How long progress without output waits for a marker.
@@ -126,7 +127,8 @@ impl Task {
         let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
         let progress = self.forwarding.as_ref().and_then(Forwarding::commit_due);
         let page = self.step.pages.front().map(|_| Duration::ZERO);
-        [changes, watermark, progress, page]
+        let position = self.positions.as_ref().and_then(Positions::commit_due);
+        [changes, watermark, progress, position, page]
             .into_iter()
             .flatten()
             .min()
@@ -159,6 +161,7 @@ impl Task {
         }
         let progress = Progress::new(self.inputs.consumed);
         outputs.extend(self.aging.commit(&self.lanes));
+        self.positions.iter_mut().for_each(|it| it.announce(now, &mut outputs));
         self.save_trim_point();
         self.markers.commit(&mut self.changelog, outputs, progress);
         if self.changelog.is_seal_due() {

@@ -29,6 +29,7 @@ mod marker;
 mod meter;
 mod offset_reader;
 mod operator_chain;
+mod positions;
 mod ranks;
 mod returned_rejects;
 mod room;
@@ -73,6 +74,7 @@ use lookups::AskedTables;
 use marker::Markers;
 use meter::Meter;
 use operator_chain::OperatorChain;
+use positions::Positions;
 use sorter::Sorter;
 use watermark_catch_up::CatchUp;
 use watermarks::{WatermarkMerger, WatermarkSender, stagger};
@@ -110,6 +112,7 @@ pub struct Task {
     /// its own records do not show it.
     received: Table<usize, Time>,
     forwarding: Option<Forwarding>,
+    positions: Option<Positions>,
     handover: Handover,
     changelog: Changelog,
     markers: Markers,
@@ -212,6 +215,7 @@ impl Task {
             inputs.add(tag, InputGroup::ReturnedRejects(()), Input::ReturnedRejects);
         }
         separate_feeds(&mut inputs, binding, &lanes[0].graph);
+        let positions = Positions::new(&wiring, &lanes, &inputs, (number, forwarding.is_some()));
 
         let receivers = ShuffleStores { binding, lanes: &lanes, mergers: &gatherers };
         let own = [inputs.store()].into_iter().chain(receivers.first_mergers());
@@ -287,6 +291,7 @@ impl Task {
             gatherers,
             received,
             forwarding,
+            positions,
             handover,
             changelog,
             pinning,
@@ -445,7 +450,10 @@ impl Task {
     /// The tags that it shuffles to.
     pub fn destinations(&self) -> Vec<Tag> {
         let watermarks = self.announcers.iter().map(|announcer| announcer.tag);
-        self.event_destinations().chain(watermarks).chain(self.aging.destinations()).collect()
+        let positions = self.positions.iter().flat_map(Positions::destinations);
+        let positions = positions.filter(|tag| self.aging.destinations().all(|it| it != *tag));
+        let progress = watermarks.chain(self.aging.destinations()).chain(positions);
+        self.event_destinations().chain(progress).collect()
     }
 
     /// Those of them that get its events.

@@ -68,6 +68,7 @@ impl Task {
                 }
             }
             self.raise_frontiers(feed, position);
+            self.positions.iter_mut().for_each(|it| it.note_read(feed, position));
         }
         self.step.origin = None;
         self.outputs += self.step.outbox.items() - earlier_items;
@@ -101,6 +102,7 @@ impl Task {
         self.cadence.is_forced |= is_closing;
         self.advance_forwarding();
         self.follow_senders();
+        self.advance_positions();
         self.keep_received_clocks();
         self.announcers.iter_mut().for_each(|it| it.read_clock(now));
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
@@ -192,6 +194,8 @@ impl Task {
         if is_source {
             self.note_input_batch(slice);
         }
+        let after_position = self.take_position(input, slice)?;
+        let slice = after_position.as_ref().unwrap_or(slice);
         let is_for_handover = self.is_for_handover(input, slice);
         let first_wanted = self.start_in(tag, input).offset;
         let lane = &mut self.lanes[input.lane()];
@@ -205,6 +209,7 @@ impl Task {
         let mut uncapped = None;
         step.origin = Some(Origin::new(tag, shard, offset));
         match input {
+            _ if after_position.is_some() && slice.data.is_empty() => offset += 1,
             _ if is_for_handover => {
                 offset += self.receive_for_handover(input, slice, start..end)?
             }

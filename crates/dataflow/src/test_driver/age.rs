@@ -13,6 +13,8 @@ use crate::watermark::millis;
 
 /// One step moves stamps no further than this, so that they cannot run out.
 const LONGEST_WAIT: Duration = Duration::from_hours(24 * 365);
+/// How far positions move each time that a job with position timers is run.
+const POSITIONS_STEP: Duration = Duration::from_secs(10);
 
 impl Rehearsal {
     /// Makes every record that has been sent so much older. Nothing else does, so without this no
@@ -36,7 +38,7 @@ impl Rehearsal {
         let before_ms = reading.map_or(0, |it| it.passed_ms);
         let passed_ms = millis(Duration::from_millis(before_ms).saturating_add(by)) as u64;
         let data = Reading { passed_ms, bound_ms: passed_ms }.encode(notice);
-        if self.reads_tables() {
+        if self.reads_tables() || self.tracks_positions() {
             // Their waits are measured in stamps, which a real log takes from its clock.
             self.stamp = self.stamp.plus(by.min(LONGEST_WAIT).as_nanos() as u64);
         }
@@ -49,6 +51,19 @@ impl Rehearsal {
             self.pass_age(Duration::ZERO);
             while self.step() {}
         }
+    }
+
+    /// Lets some seconds pass in the log's positions, but not in age, so that the timers which wait for those fire.
+    pub(super) fn tick_for_positions(&mut self) {
+        if self.tracks_positions() {
+            self.stamp = self.stamp.plus(POSITIONS_STEP.as_nanos() as u64);
+            self.pass_age(Duration::ZERO);
+            while self.step() {}
+        }
+    }
+
+    fn tracks_positions(&self) -> bool {
+        self.tasks.iter().any(|reader| reader.task.graph().tracks_positions())
     }
 
     fn reads_tables(&self) -> bool {

@@ -329,6 +329,7 @@ impl Rehearsal {
     pub fn run(&mut self) {
         while self.step() {}
         self.tick_for_tables();
+        self.tick_for_positions();
     }
 
     /// Runs the job, and then lets so many seconds pass in which nothing is sent.

@@ -21,6 +21,7 @@ mod large_cluster;
 pub(crate) mod live_backup;
 pub(crate) mod lookups;
 mod packet_cost;
+pub(crate) mod positions;
 mod producer;
 pub(crate) mod recovery;
 mod releases;

@@ -16,6 +16,7 @@ use super::Deployment;
 use super::chain::FOLLOWER;
 use super::evolving_job::RELEASES;
 use super::job::{MOVING, PAYMENTS, TALLY};
+use super::positions::POSITIONS;
 use super::tables::TABLES;
 use crate::final_check::expect;
 use crate::{Breach, ClientId, Program, World};
@@ -56,7 +57,7 @@ impl Deployment {
     pub(super) fn definition(&self) -> Definition {
         let (code, all) = (
             &self.job.plan.release.code,
-            [&[TALLY, MOVING, FOLLOWER, TABLES], &RELEASES[..]].concat(),
+            [&[TALLY, MOVING, FOLLOWER, TABLES, POSITIONS], &RELEASES[..]].concat(),
         );
         Definition::find(&all, &code.kind, Some(code.version)).expect("it is a simulated job")
     }

@@ -53,7 +53,12 @@ fn row_of(payment: &Payment) -> u32 {
     payment.partition.saturating_sub(1)
 }
 
-pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
+/// Has a job run amid faults, while its partitions are now and then quiet, and ends those. Also says whether the shards'
+/// clocks can be trusted to be near each other.
+pub(super) fn run_with_faults(
+    world: &mut World,
+    definition: Definition,
+) -> Result<(Deployment, bool), Breach> {
     let mut nemesis = Nemesis::new(world);
     if world.rng.random() {
         nemesis.go_easy(world);
@@ -61,7 +66,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let has_one_bad_clock = nemesis.bad_clock.is_some();
     let (setup, is_growing) = (draw_setup(world), world.rng.random());
     let setup = Setup { tasks: setup.tasks * 3 / 2, ..setup };
-    let deployment = Deployment::planned_from(world, TABLES, setup, None, |_| {});
+    let deployment = Deployment::planned_from(world, definition, setup, None, |_| {});
     world.client(deployment.producer).retention_period = Duration::from_hours(1);
     world.client(deployment.producer).keeps_all = true;
     let ticker = deployment.start_ticker(world);
@@ -92,7 +97,11 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     deployment.duties.keys().for_each(|&worker| deployment.brief(world, worker));
     deployment.finish_rescale(world)?;
     world.client(ticker).catalog = deployment.catalog.clone();
+    Ok((deployment, has_one_bad_clock || !nemesis.has_set_clock_far_off))
+}
 
+pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
+    let (deployment, is_timely) = run_with_faults(world, TABLES)?;
     let count = world.client(deployment.producer).sent.iter().map(Vec::len).sum();
     let payments = read(world, &deployment, PAYMENTS, count)?;
     let (copies, joined) =
@@ -103,7 +112,6 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     });
     // If most of a shard's clocks were hours off, its records are that far from the time of the other shards. Their
     // windows then close hours later, or have closed already.
-    let is_timely = has_one_bad_clock || !nemesis.has_set_clock_far_off;
     if is_timely {
         closing?;
     }
@@ -113,7 +121,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     Ok(Vec::from_iter(verdict.err().map(|story| Breach { promise: Promise::ExactlyOnce, story })))
 }
 
-type Records<T> = Vec<(SliceMeta, T)>;
+pub(super) type Records<T> = Vec<(SliceMeta, T)>;
 
 fn judge_joins(
     payments: &Records<Payment>,
@@ -155,7 +163,7 @@ fn judge_windows<'a>(
 }
 
 /// All records of a stream, once it has at least so many.
-fn read<T: DeserializeOwned>(
+pub(super) fn read<T: DeserializeOwned>(
     world: &mut World,
     deployment: &Deployment,
     stream: &str,

@@ -13,6 +13,7 @@ use super::chain::FOLLOWER;
 use super::cluster_recovery::MIRROR;
 use super::evolving_job::RELEASES;
 use super::job::{AUTHOR, MOVING, PREFETCHES, TALLY};
+use super::positions::POSITIONS;
 use super::tables::TABLES;
 use super::threads::Threads;
 use crate::{Program, World};
@@ -51,8 +52,11 @@ impl WorkerProcess {
         let (session, worker) = (
             Session::new(topology, seed),
             Threads::new(move || {
-                Worker::new(&[&[TALLY, MOVING, FOLLOWER, TABLES, MIRROR], &RELEASES[..]].concat())
-                    .with_memory(memory.clone())
+                Worker::new(
+                    &[&[TALLY, MOVING, FOLLOWER, TABLES, POSITIONS, MIRROR], &RELEASES[..]]
+                        .concat(),
+                )
+                .with_memory(memory.clone())
             }),
         );
         Self {

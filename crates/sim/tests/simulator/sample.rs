@@ -188,6 +188,11 @@ fn a_join_to_a_table_and_an_idle_timeout_follow_the_logs_order() {
 }
 
 #[test]
+fn position_timers_fire_behind_all_earlier_records() {
+    passes_and_reaches(Subject::Positions, 4, &["replaced by a later instance"]);
+}
+
+#[test]
 fn a_jobs_windows_do_not_depend_on_the_failures_of_the_job_that_it_reads() {
     passes_and_reaches(Subject::Chain, 8, &["chain: sums checked", "rescale: handed over"]);
 }

@@ -1,7 +1,7 @@
 //! Rule 9: each adjustment has a row of `charges`, is rejected or repeats an earlier one.
 //!
-//! An advertiser's adjustments are taken in order, so a row settles all that were sent before its own. Between two
-//! of them the total only rises, so one may be refused for want of funds just if the earliest total that it can have met is too low.
+//! An advertiser's adjustments are taken in order, so a row settles all that were sent before its own. One may be
+//! refused for want of funds just if the earlier ones, and the charges that had been read when it was due, do not cover it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -13,8 +13,6 @@ use crate::load::{Adjustment, Advertiser, Id};
 
 /// A record's partition and offset.
 type Place = (u32, u64);
-/// A ledger's `seq` and `total`.
-type Balance = (u64, u64);
 
 #[derive(Default)]
 pub(super) struct Adjustments {
@@ -27,22 +25,22 @@ pub(super) struct Adjustments {
 
 #[derive(Default)]
 struct Account {
-    /// Each with its place, and the balance that had been read when it was due.
-    waiting: VecDeque<(Adjustment, Place, Balance)>,
+    /// Each with its place, and the sum of the clicks' charges that had been read when it was due.
+    waiting: VecDeque<(Adjustment, Place, i128)>,
     applied: FxHashMap<Id, i64>,
-    /// The balance after the last of those.
-    adjusted: Balance,
+    /// The sum of those.
+    adjusted: i128,
 }
 
 impl Account {
     /// Whether an adjustment that got no row in `charges` must have one in `rejects`.
-    fn is_refused(&self, adjustment: &Adjustment, read: Balance) -> Result<bool, Violation> {
+    fn is_refused(&self, adjustment: &Adjustment, read: i128) -> Result<bool, Violation> {
         let Adjustment { id, amount, .. } = *adjustment;
         if let Some(&applied) = self.applied.get(&id) {
             return Ok(applied != amount);
         }
-        let (_, least) = read.max(self.adjusted);
-        let is_short = least.checked_add_signed(amount).is_none();
+        let least = read + self.adjusted;
+        let is_short = least + i128::from(amount) < 0;
         require!(
             is_short,
             Ledger,
@@ -53,9 +51,10 @@ impl Account {
 }
 
 impl Adjustments {
-    pub fn sent(&mut self, adjustment: Adjustment, place: Place, read: Balance) {
+    /// Takes one that is due while the last row that has been read has this `total`.
+    pub fn sent(&mut self, adjustment: Adjustment, place: Place, total: u64) {
         let account = self.accounts.entry(adjustment.advertiser).or_default();
-        account.waiting.push_back((adjustment, place, read));
+        account.waiting.push_back((adjustment, place, i128::from(total) - account.adjusted));
         self.unsettled.insert(place, false);
     }
 
@@ -86,7 +85,7 @@ impl Adjustments {
         let Some((own, place, _)) = own else {
             return Err(Violation { rule: Rule::Ledger, what: "no such adjustment is due".into() });
         };
-        account.adjusted = (row.seq, row.total);
+        account.adjusted += i128::from(row.amount);
         require!(
             account.applied.insert(own.id, own.amount).is_none(),
             Ledger,

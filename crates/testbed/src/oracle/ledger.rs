@@ -71,10 +71,9 @@ impl Ledgers {
         self.budget_sent(due, advertiser, u64::MAX);
     }
 
-    /// The last `seq` and `total` that have been read.
-    pub fn balance(&self, advertiser: Advertiser) -> (u64, u64) {
-        let Entry { seq, total, .. } = self.0[advertiser].last();
-        (seq, total)
+    /// The last `total` that has been read.
+    pub fn balance(&self, advertiser: Advertiser) -> u64 {
+        self.0[advertiser].last().total
     }
 
     /// Takes a row of `charges`, by its `seq`, `amount` and `total`.

@@ -308,7 +308,9 @@ fn receive_items(
         let lane = &mut lanes[index];
         lane.wake = Some(Duration::ZERO);
         let receive = match kind {
-            ItemKind::Event(number) => &lane.graph.forwards.get(number).ok_or(DecodeError)?.receive,
+            ItemKind::Event(number) | ItemKind::PositionedEvent(number, _) => {
+                &lane.graph.forwards.get(number).ok_or(DecodeError)?.receive
+            }
             ItemKind::Entry(number) => &lane.graph.movers.get(number).ok_or(DecodeError)?.receive,
         };
         if offset < start {
@@ -320,7 +322,9 @@ fn receive_items(
         if step.outbox.is_full() || !settle(&lane.graph, step) {
             return Ok(offset - start);
         }
-        step.origin = Some(Origin { birth: Some(logged), ..Origin::new(tag, shard, offset) });
+        let position = if let ItemKind::PositionedEvent(_, it) = kind { it } else { 0 };
+        step.origin =
+            Some(Origin { birth: Some(logged), position, ..Origin::new(tag, shard, offset) });
         // An event brings its own time.
         step.time = slice.mark.logged_ms as Time;
         receive(Some(step), &mut items)?;

@@ -178,6 +178,11 @@ impl Handover {
         matches!(self.phase, Phase::Inheriting | Phase::Closed) || self.is_loading
     }
 
+    /// Whether the old generation may have sent it events that it has yet to read.
+    pub fn is_draining(&self) -> bool {
+        self.phase == Phase::Draining
+    }
+
     /// Whether the task makes no more commits.
     #[inline]
     pub fn has_ended(&self) -> bool {
