@@ -62,7 +62,8 @@ pub enum ItemKind {
     /// An entry of state, from the [`Movable`](crate::api::Movable) process with this number.
     Entry(usize),
     /// An event and its [position](OperatorContext::position), in a job that has position timers.
-    PositionedEvent(usize, Time),
+    #[serde(with = "tagline_log::format::VariantSince::<22>")]
+    PositionedEvent((usize, Time)),
 }
 
 /// One of the two passes over a process's keys. Each says where a key's state was before the move.

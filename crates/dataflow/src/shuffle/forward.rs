@@ -94,7 +94,7 @@ impl<T: Data> Stream<T> {
                 _ if partition != step.outbox.lane() => {
                     let positions = own_route.get().and_then(|it| it.positions.as_ref());
                     let kind = match positions.is_some_and(|it| it.has(POSITIONS_FORMAT)) {
-                        true => ItemKind::PositionedEvent(number, step.position()),
+                        true => ItemKind::PositionedEvent((number, step.position())),
                         false => ItemKind::Event(number),
                     };
                     let header = ItemHeader { partition, kind, logged: step.birth() };

@@ -308,7 +308,7 @@ fn receive_items(
         let lane = &mut lanes[index];
         lane.wake = Some(Duration::ZERO);
         let receive = match kind {
-            ItemKind::Event(number) | ItemKind::PositionedEvent(number, _) => {
+            ItemKind::Event(number) | ItemKind::PositionedEvent((number, _)) => {
                 &lane.graph.forwards.get(number).ok_or(DecodeError)?.receive
             }
             ItemKind::Entry(number) => &lane.graph.movers.get(number).ok_or(DecodeError)?.receive,
@@ -322,7 +322,7 @@ fn receive_items(
         if step.outbox.is_full() || !settle(&lane.graph, step) {
             return Ok(offset - start);
         }
-        let position = if let ItemKind::PositionedEvent(_, it) = kind { it } else { 0 };
+        let position = if let ItemKind::PositionedEvent((_, it)) = kind { it } else { 0 };
         step.origin =
             Some(Origin { birth: Some(logged), position, ..Origin::new(tag, shard, offset) });
         // An event brings its own time.

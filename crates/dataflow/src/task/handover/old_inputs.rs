@@ -166,7 +166,7 @@ impl Task {
         let Input::Events { shuffle: carrier, .. } = input else {
             let ItemHeader { partition, kind, .. } = take(items)?;
             match kind {
-                ItemKind::Event(number) | ItemKind::PositionedEvent(number, _) => {
+                ItemKind::Event(number) | ItemKind::PositionedEvent((number, _)) => {
                     (graph.forwards.get(number).ok_or(DecodeError)?.receive)(None, items)?
                 }
                 ItemKind::Entry(number) => {
