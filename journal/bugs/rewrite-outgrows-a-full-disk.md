@@ -17,6 +17,7 @@ Now only a copy that holds up a snapshot has that leave. The test is `a_follower
 **The lead was passed back and forth.** In a group of five, two replicas had room, and the others were full or had come back on empty disks. An empty disk stays out of Raft until its enrolment commits, which needed a full one.
 A new leader counted on the empty disk, for its room, until that had not answered for 4 s. But after 1.5 s it took itself for cut off, and handed over to a peer that did the same.
 Now a request for an enrolment that cannot commit shows at once that its node is not to be counted on. The test is `a_new_leader_counts_on_a_full_follower_at_once_if_those_with_room_wait_to_be_enrolled`.
+At first that covered only a full follower that had acknowledged nothing. Seed 50004058 had one that had, and lacked the new leader's first entry. It is among the fixed seeds of `sample.rs`.
 
 Both tests are in `crates/sim/tests/simulator/full_disks.rs`, and failed before.
 

@@ -132,6 +132,13 @@ fn backlogs_that_no_commit_needs_leave_a_follower_the_room_to_be_needed_later() 
 }
 
 #[test]
+fn a_leader_whose_first_entry_needs_a_full_follower_does_not_wait_for_an_empty_disk() {
+    let run = SeededRun { subject: Subject::Room, ..SeededRun::new(50_004_058) };
+    let breaches = run.run().breaches;
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
+#[test]
 fn a_leader_hands_over_if_the_only_majority_that_it_reaches_has_a_hung_disk() {
     let breaches = SeededRun { subject: Subject::Minority, ..SeededRun::new(237) }.run().breaches;
     assert!(breaches.is_empty(), "{breaches:?}");

@@ -199,13 +199,13 @@ impl Replica {
         };
         let is_due =
             disks.of(node) != Some(disk) && !request.is_overtaken(self.log.term(), present_since);
-        let can_commit = self.log.state.members.is_quorum(takes_part);
+        let can_commit =
+            self.leading_term().is_some() && self.log.state.members.is_quorum(takes_part);
         if is_due && !can_commit {
             // However much room it has, the majority must be made of others, which may be full.
             self.follower_watch.note_absence(node);
         }
         if is_staying
-            && self.leading_term().is_some()
             && is_due
             && can_commit
             && self.log.unapplied().find_map(entry::decode_enrolment).is_none()
