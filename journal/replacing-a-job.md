@@ -35,7 +35,10 @@ The manifest (`dataflow/src/evolution/manifest.rs`) holds only what this compari
 ## Checks
 
 `simulate replace` replaces a job again and again under load and faults, by editions that add and remove stages, change their tasks, and sign their amounts. It checks that each payment counts once, and that each partition changes edition at one cut.
+`tests/sql/generated_replacements.rs` draws both queries from seven kinds with filters, lookups and unions in front. For each partition it looks for a cut at which plain loops give exactly what the two have written.
 `tests/sql/replacing.rs` and `tests/jobs/replacing.rs` cover windows, timers, sorters, tables and chains.
 The case `old-jobs-are-replaced-amid-faults` replaces jobs of release 0.5.0 on real processes, through kills, a frozen worker and a restore.
 
 **A wrong guess.** A new task was ready once it had caught up with its parents. The tasks of an added stage have none, so they never were, and 25 of the first 40 seeds hung.
+
+**What the generated queries found.** Rows wait in `OVER` for the watermark, in stores that counted as its lasting state. A replacement that dropped the operator dropped them too, so they took effect in neither job. The old job now finishes them, as it does for a deduplication.

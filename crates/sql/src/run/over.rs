@@ -31,9 +31,11 @@ pub(super) fn run(rows: KeyedRows, over: Over, width: usize, ttl: Ttl, name: &st
     let results = rows.ahead().process(|state| {
         let (accumulating, groups) =
             Accumulating::new(state, aggregates, is_bounded, ttl.filter(|_| !is_bounded), name);
-        let waiting = state.sorted_lists(&format!("{name} waiting"));
-        let (peers, timers) =
-            (state.queues(&format!("{name} peers")), state.timers(&format!("{name} waits")));
+        let ((waiting, peers), timers) = state.in_transit(|state| {
+            let waiting = state.sorted_lists(&format!("{name} waiting"));
+            let peers = state.queues(&format!("{name} peers"));
+            ((waiting, peers), state.timers(&format!("{name} waits")))
+        });
         Framing {
             frame: over.frame,
             width,

@@ -12,6 +12,7 @@ mod expressions;
 mod flink;
 mod flink_queries;
 mod generated;
+mod generated_replacements;
 mod harness;
 mod hot_keys;
 mod keys;
