@@ -42,3 +42,6 @@ The case `old-jobs-are-replaced-amid-faults` replaces jobs of release 0.5.0 on r
 **A wrong guess.** A new task was ready once it had caught up with its parents. The tasks of an added stage have none, so they never were, and 25 of the first 40 seeds hung.
 
 **What the generated queries found.** Rows wait in `OVER` for the watermark, in stores that counted as its lasting state. A replacement that dropped the operator dropped them too, so they took effect in neither job. The old job now finishes them, as it does for a deduplication.
+
+They also found that rows which wait in a lookup passed the old job's steps before it and the new job's after it. A filter that moved from behind the lookup to before it would then stop none of them.
+Such rows now go over only if one of the two sides is unchanged. Finishing them in the old job at every change was rejected, since they may then miss a table's latest version.

@@ -78,7 +78,8 @@ impl<'a> Matching<'a> {
             };
             let mut verdict = Verdict { old, new, refusal, keeps_transit: false };
             let transit = old.stores.iter().filter(|it| !it.is_lasting()).count();
-            verdict.keeps_transit = new.is_some_and(|it| it.identity.events == old.identity.events)
+            verdict.keeps_transit = new
+                .is_some_and(|it| it.identity.takes_events_of(&old.identity))
                 && verdict.pairs().filter(|it| !it.0.is_lasting()).count() == transit;
             verdict.judge(why_unlike);
             verdict
@@ -207,7 +208,7 @@ impl<'a> Matching<'a> {
         let mut pairs = BTreeSet::new();
         for verdict in verdicts.iter().filter(|it| it.old.stores.iter().any(is_fed)) {
             let new = verdict.new.filter(|_| verdict.refusal.is_none())?;
-            (new.identity.events == verdict.old.identity.events).then_some(())?;
+            new.identity.takes_events_of(&verdict.old.identity).then_some(())?;
             for (old, new) in verdict.kept().filter(|it| is_fed(it.0)) {
                 let (was, would_be) =
                     (feeders(self.old, old).concat(), feeders(self.new, new).concat());

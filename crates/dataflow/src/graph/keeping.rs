@@ -33,10 +33,21 @@ pub struct OperatorIdentity {
     pub essence: String,
     /// The same for the events that wait for it.
     pub events: String,
+    /// All that is done to those events before it, and all after it. One of the two must stay the same, or an event
+    /// would be treated as by neither job.
+    pub surroundings: [String; 2],
     /// Tells apart those of one job that have the same essence.
     pub detail: String,
     /// The inputs all of whose records it needs, as it does those of a table.
     pub tables: BTreeSet<String>,
+}
+
+impl OperatorIdentity {
+    /// Whether it can take the events that wait for `old`.
+    pub(crate) fn takes_events_of(&self, old: &Self) -> bool {
+        let mut surroundings = self.surroundings.iter().zip(&old.surroundings);
+        self.events == old.events && surroundings.any(|(new, old)| new == old)
+    }
 }
 
 /// Gives the identities of a job's operators. Only a replacement needs them.

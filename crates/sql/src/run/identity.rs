@@ -36,7 +36,8 @@ pub(super) struct Choices {
 
 /// The operators of a plan that has this `root`, and whose job was built with these choices.
 pub(super) fn operators(plan: &Plan, root: &Node, choices: &Choices) -> Vec<OperatorIdentity> {
-    let mut finder = Finder { choices, expires: plan.expires, found: Vec::new() };
+    let whole = format!("{:?}", (root, &plan.sink));
+    let mut finder = Finder { choices, whole, expires: plan.expires, found: Vec::new() };
     let (table, mut last) = (&plan.sink, OperatorIdentity::default());
     let key = Vec::from_iter(table.primary_key.iter().map(|&it| &table.columns[it].0));
     let shown = format!("{:?}", (&table.stream, key, table.key_format, finder.expiry_of(root)));
@@ -66,6 +67,8 @@ fn source_of(node: &Node) -> &Node {
 
 struct Finder<'a> {
     choices: &'a Choices,
+    /// The plan as text.
+    whole: String,
     expires: bool,
     found: Vec<OperatorIdentity>,
 }
@@ -124,6 +127,9 @@ impl Finder<'_> {
             // It keeps the table's versions, whatever it does with them.
             Operator::Lookup(lookup) if !node.is_updating() => {
                 operator.events += &digest((lookup, node.width)).to_string();
+                let before = format!("{:?}", node.inputs[0]);
+                let after = self.whole.replace(&before, "");
+                operator.surroundings = [before, after].map(|it| digest(it).to_string());
                 digest((lookup.is_by_arrival, &node.inputs[1], times(&node.inputs[0])))
             }
             Operator::TopN(top) if keeps_only_keys => digest((top.limit, top.time_key, inputs)),

@@ -350,3 +350,30 @@ fn groups_that_would_expire_by_another_time_are_named_as_a_loss_and_new_ones_las
         assert_eq!(job.look_up::<String>("keyed", "2").unwrap().unwrap(), r#"{"x":2,"y":30}"#);
     }
 }
+
+#[test]
+fn no_row_escapes_a_filter_that_moves_from_behind_a_lookup_to_before_it() {
+    let lookup = |from: &str| {
+        format!(
+            "SELECT a.* FROM {from} a LEFT JOIN names FOR SYSTEM_TIME AS OF a.arrival AS n ON n.k = a.id"
+        )
+    };
+    let [old, new] = [
+        lookup("t") + " WHERE COALESCE(n.name, a.v) > 0",
+        lookup("(SELECT * FROM t WHERE v > 0)") + " WHERE n.name IS NULL",
+    ]
+    .map(|it| statements(&it, "appended SELECT id, v FROM s"));
+    for seed in 0..8 {
+        let job = Rehearsal::with(SQL, &JobSpec { partitions: Some(3), ..spec(&old) }).unwrap();
+        let mut job = Scheduler::new(job, seed, 0);
+        for id in 0..120 {
+            send(job.job(), id % 3, &json!({"id": id, "v": id % 2, "ms": 0}));
+            job.run(100);
+            if id == 40 {
+                replace(job.job(), &new, None);
+            }
+        }
+        let rows = job.drained().take::<Value>("appended");
+        assert!(rows.len() == 60 && rows.iter().all(|it| it["y"] == 1), "seed {seed}: {rows:?}");
+    }
+}
