@@ -27,8 +27,8 @@ The same work reproduced KAFKA-17754 on Kafka 4.4 with librdkafka 2.16: a delaye
 
 ## What changed on the way from the model to the log
 
-**The home is opened before the slots, and not beside them.** The first plan did both in one round. But then a slot can exist for a transaction that its home has yet to hear of, "unknown" cannot mean "aborted",
-and a slot that was dropped must be kept from being opened again, which takes tombstones. In order, a slot that its home does not call open is simply left over. That costs a round. Ids are predictable, so the round can be won back.
+**The home was at first opened before the slots, and not beside them.** In one round, a slot can exist for a transaction that its home has yet to hear of, so "unknown" cannot mean "aborted".
+It seemed that a slot which was dropped would need a tombstone, to keep it from being opened again. That was wrong: see [From six rounds to four](#from-six-rounds-to-four).
 
 **A restore voids names, and does not raise their epochs.** The lost history may have given out the next epoch, whose holder would then be let in. A void name's next holder gets a new producer id.
 A timeout does not raise the epoch either. It marks the holder as lapsed, so only a registration counts epochs, and only one place handles their end.
@@ -59,22 +59,58 @@ that does not fence. The broker's part is not in the simulator. It is tested req
 
 The tests with real clients found one bug in the rule against a late `EndTxn`. Connections were numbered at their first byte, so an old one that had been silent passed for the newest. They are now numbered when they are accepted.
 
-## What it costs
+The Kafka Streams peer of `bench/peers` needed no change to bill on Tagline (`bench/billing --kafka-streams --on-tagline`). Every answer was right at 20,000 events/s.
+It was also right in a minute at 5,000 events/s with two instances, in which one instance and each of the three nodes in turn got `SIGKILL`. Both runs were on an overloaded machine, so they say nothing of speed.
 
-A transaction takes six rounds of replication, whether it has 3 partitions or 50. With the Java client, the median was 60 ms for 3 partitions and 72 ms for 50, where a plain write took 10 and 12 ms.
-That was a debug build on an overloaded machine, with about 60 transactions each, so only the ratios mean anything. In an earlier study, also under load, Kafka 4.4 took 17 and 23 to 32 ms without `fsync`, and 54 and 139 to 172 ms with it, while one synced write to Tagline took 3 to 5 ms.
+## From six rounds to four
+
+The goal is a third of the time of Kafka with fsync. `bench/transactions` first gave these medians in ms, with the systems in turn on an idle machine of 32 cores. Its host kept the cores waiting for at most 0.12 s in a run.
+
+| partitions | Tagline, six rounds | Kafka with fsync | ratio |
+| --- | --- | --- | --- |
+| 3 | 11.7, 12.0, 11.4 | 21.8, 20.9, 20.6 | 0.56 |
+| 50 | 11.2, 11.5, 11.5 | 87.0, 85.2, 89.4 | 0.13 |
+
+The time did not depend on the partitions, and was close to six [beats](one-beat.md) of 2 ms. A lone client should never wait for a beat. But by reading the code, the command that finished a transaction was still in flight when the next one opened, which makes a leader count as busy.
+
+| step | rounds before | now |
+| --- | --- | --- |
+| `AddPartitionsToTxn`: open at home, and open the slots | 2 | 1 |
+| `Produce`: stage | 1 | 1 |
+| `EndTxn`: decide, and learn what each slot holds | 2 | 1 |
+| `EndTxn`: publish | 1 | 1 |
+| Finish, after the answer | 1, just ahead of the next opening | It shares that opening's round, or goes alone after 10 ms. |
+
+**Slots open beside the home.** The danger is a sweeper that is told "unknown", and drops the slot only after the home has opened and a batch has been acknowledged. The sweeper's question was already a command, so it now makes the holder lapse if
+the transaction is yet to open. That is the tombstone, and it takes no room. A refused opening can leave empty slots until the timeout. The coordinator uses a remembered id only for the user that it belongs to, since the home no longer stands between a request and the slots.
+
+Opening the next transaction in advance was the other way. It would have forgotten the last outcome, which a repeated `EndTxn` needs, and started a timeout that the producer knows nothing of.
+
+**Slots are read beside the decision.** A piece is a true copy of its extent whenever it was read, and publishing it commits the slot. If more was staged meanwhile, the answer names that as the next extent. Each shard goes on as soon as the decision and its own read are in, so one that is down holds up no other.
+
+A test in the simulator counts the four rounds. The three changes were not timed one by one.
+
+The same command then gave these, on another such machine. Its host kept the cores waiting for at most 0.07 s in Tagline's runs, and 0.85 s in Kafka's.
+
+| partitions | Tagline, four rounds | Kafka with fsync | ratio |
+| --- | --- | --- | --- |
+| 3 | 5.4, 6.8, 6.8 | 22.1, 23.5, 25.6 | 0.29 |
+| 50 | 5.2, 5.2, 7.4 | 84.8, 89.9, 90.1 | 0.06 |
+
+The goal is met, on 3 partitions narrowly: against Kafka's first three runs the ratio would be 0.32. Tagline's runs fall into two groups, near 5 ms and near 7, and the cause was not traced.
 
 ## What is left
 
 Most urgent first.
 
-1. **Measure the billing job before and after.** Its path gained only a few branches, but nobody has timed it. There is no benchmark of transactions in `bench/` either.
+1. **Measure the billing job before and after.** Its path gained only a few branches, but nobody has timed that change by itself.
 2. **Have them tested by somebody else.** The audit does not record transactions, the broker's part is not in the simulator, and the transaction suites of librdkafka and franz-go have not been run.
    A restore in the middle of both a move and a commit has been played only in the simulator, where the test stands in for the controller.
 3. **Say why producers are refused.** A shard keeps room for the copies of its staged batches, and `status` does not call that disk full. Put the staged bytes in `ReplicaStatus`, and warn when they exceed the node's room.
 4. **Count publishing in the memory budgets.** Each slot that is being published holds a piece of 2 MiB and a read window of 1 MiB.
 5. **Let other edits pass a job that waits.** While a shard reports staged batches for a new job's output, none of its other edits is confirmed.
 6. **Report the transactions that a lossy recovery tears.** They are only logged.
-7. **Speed.** Opening the home beside the slots, and reading a slot beside the decision, would make four rounds of six. Staged batches and pieces use neither the value log nor deferred applying.
+7. **Speed.** Staged batches and pieces use neither the value log nor deferred applying.
 8. **The second transaction protocol (KIP-890).** Until then, as in Kafka before it, a late `Produce` or `TxnOffsetCommit` of one transaction can land in the same producer's next.
 9. `DescribeProducers` lists only transactional producers, and `tagline_transactions` borrows the trait `Log` from `tagline_compaction`, which should move to a place that both can share.
+10. **The new consumer group protocol (KIP-848)** is not begun. It is about 3,000 lines, with groups that mix both protocols.
