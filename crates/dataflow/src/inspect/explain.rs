@@ -78,14 +78,14 @@ pub async fn explain(
     let home = homes.find(|(_, info)| info.last.is_some_and(|it| it.end_offset() > offset));
     let position = Position { stamp: mark.stamp, shard: home.ok_or(Failure::Unknown)?.0 };
 
-    let wiring = PlannedJob::new(job.clone())?;
-    let writers = writers(&wiring, found, partition);
+    let planned = PlannedJob::new(job.clone())?;
+    let writers = writers(&planned, found, partition);
     let name = |index: u32| job.plan.tasks[index as usize].name.clone();
     for &index in &writers {
-        let changelog = wiring.changelog(index);
+        let changelog = planned.changelog(index);
         let marker = client.seek(position.shard, changelog, Seek::Stamp(mark.stamp)).await?;
         if marker.is_some_and(|marker| marker.stamp == mark.stamp) {
-            let explanation = retrace(client, &wiring, index, mark, position).await?;
+            let explanation = retrace(client, &planned, index, mark, position).await?;
             let mut explanation =
                 explanation.ok_or(InspectError::NotRetained { position, task: name(index) })?;
             doubt_beginnings(client, job, &mut explanation.inputs).await?;
@@ -151,9 +151,9 @@ fn replay_time_ms(job: &Job, name: &str) -> Option<u64> {
 }
 
 /// The tasks that may write a partition. If an input is wider than the stream, several may.
-fn writers(wiring: &PlannedJob, stream: &Stream, partition: u32) -> Vec<u32> {
+fn writers(planned: &PlannedJob, stream: &Stream, partition: u32) -> Vec<u32> {
     let leads_there = |own: &u32| own % stream.partitions() == partition;
-    let stages = wiring.layout.stages.iter().zip(&wiring.layout.outline.stages);
+    let stages = planned.layout.stages.iter().zip(&planned.layout.outline.stages);
     let writing = stages.filter(|(_, outline)| outline.writes.contains(&stream.name));
     let tasks = writing.flat_map(|(stage, _)| {
         let owners = (0..stage.tasks).filter(|&it| stage.partitions_of(it).iter().any(leads_there));
@@ -165,12 +165,12 @@ fn writers(wiring: &PlannedJob, stream: &Stream, partition: u32) -> Vec<u32> {
 /// Gives nothing if the marker's commit is not retained, or not all of it.
 async fn retrace(
     client: &Client,
-    wiring: &PlannedJob,
+    planned: &PlannedJob,
     index: u32,
     mark: SliceMeta,
     position: Position,
 ) -> Result<Option<Explanation>, TaskError> {
-    let changelog = wiring.changelog(index);
+    let changelog = planned.changelog(index);
     let begin = || Ok((OffsetReader::new(changelog), None));
     let follow = replay(client, changelog, mark.stamp, begin, |(trail, marker), slice| {
         match slice.mark.stamp == mark.stamp {
@@ -185,14 +185,14 @@ async fn retrace(
     };
     let Some((instance, stride)) = commit else { return Ok(None) };
     let range = |((tag, shard), from, to)| {
-        let (input, partition) = name_input(wiring, tag);
+        let (input, partition) = name_input(planned, tag);
         InputRange { input, partition, shard, from, to }
     };
     Ok(Some(Explanation {
         position,
         logged_ms: mark.logged_ms,
-        job: wiring.job.plan.name.clone(),
-        task: wiring.job.plan.tasks[index as usize].name.clone(),
+        job: planned.job.plan.name.clone(),
+        task: planned.job.plan.tasks[index as usize].name.clone(),
         instance,
         output: [mark.offset, mark.end_offset()],
         inputs: stride.moves.into_iter().map(range).collect(),
@@ -200,15 +200,15 @@ async fn retrace(
     }))
 }
 
-fn name_input(wiring: &PlannedJob, tag: Tag) -> (String, Option<u32>) {
-    let (Job { plan, stream_spaces, .. }, outline) = (&*wiring.job, &wiring.layout.outline);
+fn name_input(planned: &PlannedJob, tag: Tag) -> (String, Option<u32>) {
+    let (Job { plan, stream_spaces, .. }, outline) = (&*planned.job, &planned.layout.outline);
     if let Some(at) = stream_spaces.iter().position(|&space| space == tag.space()) {
         return (plan.streams[at].name.clone(), Some(tag.index()));
     }
-    if Some(tag) == wiring.job.returned_rejects() {
+    if Some(tag) == planned.job.returned_rejects() {
         return ("rejects of later stages".into(), None);
-    } else if tag.space() == wiring.job.first_space && tag.is_shared() {
-        let is_events = tag.index() < wiring.layout.stages[0].tasks;
+    } else if tag.space() == planned.job.first_space && tag.is_shared() {
+        let is_events = tag.index() < planned.layout.stages[0].tasks;
         return (
             if is_events { "forwarded events" } else { "progress of forwarding" }.into(),
             None,
@@ -216,8 +216,8 @@ fn name_input(wiring: &PlannedJob, tag: Tag) -> (String, Option<u32>) {
     }
     let names = outline.shuffles.iter().enumerate().find_map(|(shuffle, &(from, to))| {
         let name = format!("shuffle {shuffle} from {}", outline.stages[from].name);
-        let is_events = tag.space() == wiring.events(shuffle, to, 0).space();
-        let is_watermarks = tag == wiring.watermarks(shuffle, to);
+        let is_events = tag.space() == planned.events(shuffle, to, 0).space();
+        let is_watermarks = tag == planned.watermarks(shuffle, to);
         is_watermarks.then(|| format!("watermarks of {name}")).or(is_events.then_some(name))
     });
     (names.unwrap_or_else(|| format!("tag {tag}")), None)

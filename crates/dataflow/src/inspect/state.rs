@@ -82,14 +82,14 @@ pub async fn state(
     job: &Arc<Job>,
     query: &StateQuery,
 ) -> Result<StateView, InspectError> {
-    let mut wiring = Rc::new(PlannedJob::new(job.clone())?);
-    if let Some(ancestry) = wiring.ancestry.as_ref().filter(|_| !job.is_on_duty(0)) {
-        wiring = ancestry.old.clone();
+    let mut planned = Rc::new(PlannedJob::new(job.clone())?);
+    if let Some(ancestry) = planned.ancestry.as_ref().filter(|_| !job.is_on_duty(0)) {
+        planned = ancestry.old.clone();
     }
     let mut view = StateView::default();
-    for stage in choose_stages(&wiring, query)? {
+    for stage in choose_stages(&planned, query)? {
         let mut unread = view.unread_archives;
-        view = read_stage(client, definition, &wiring, stage, query).await?;
+        view = read_stage(client, definition, &planned, stage, query).await?;
         view.unread_archives.append(&mut unread);
         if !view.entries.is_empty() || query.key.is_none() {
             break;
@@ -101,18 +101,18 @@ pub async fn state(
 async fn read_stage(
     client: &Client,
     definition: &Definition,
-    wiring: &Rc<PlannedJob>,
+    planned: &Rc<PlannedJob>,
     number: usize,
     query: &StateQuery,
 ) -> Result<StateView, InspectError> {
-    let stage = &wiring.layout.stages[number];
+    let stage = &planned.layout.stages[number];
     let tasks = stage.first_task..stage.first_task + stage.tasks;
     let mut attempts = 1..ATTEMPTS;
     loop {
         let changelogs =
-            client.trace(&Vec::from_iter(tasks.clone().map(|it| wiring.changelog(it)))).await?;
+            client.trace(&Vec::from_iter(tasks.clone().map(|it| planned.changelog(it)))).await?;
         let position = choose_position(&changelogs.concat(), query.at)?;
-        let read = |index| read_task(client, definition, wiring, number, index, position, query);
+        let read = |index| read_task(client, definition, planned, number, index, position, query);
         match try_join_all(tasks.clone().map(read)).await {
             Ok(parts) => {
                 let mut view = StateView { position, ..StateView::default() };
@@ -137,8 +137,8 @@ impl StateEntry {
 }
 
 /// The stages that may have what is wanted, the last first.
-fn choose_stages(wiring: &PlannedJob, query: &StateQuery) -> Result<Vec<usize>, InspectError> {
-    let stages = super::Outline::of(&wiring.job).stages;
+fn choose_stages(planned: &PlannedJob, query: &StateQuery) -> Result<Vec<usize>, InspectError> {
+    let stages = super::Outline::of(&planned.job).stages;
     let unknown = |what: String, known: Vec<&str>| {
         InspectError::Unknown(format!("the job has no {what}; it has {}", known.join(", ")))
     };
@@ -176,15 +176,15 @@ fn choose_position(
 async fn read_task(
     client: &Client,
     definition: &Definition,
-    wiring: &Rc<PlannedJob>,
+    planned: &Rc<PlannedJob>,
     stage: usize,
     index: u32,
     position: Position,
     query: &StateQuery,
 ) -> Result<StateView, InspectError> {
-    let name = &wiring.job.plan.tasks[index as usize].name;
-    let changelog = wiring.changelog(index);
-    let begin = || Ok((Task::new(definition, wiring.clone(), index)?, 0));
+    let name = &planned.job.plan.tasks[index as usize].name;
+    let changelog = planned.changelog(index);
+    let begin = || Ok((Task::new(definition, planned.clone(), index)?, 0));
     let replayed = replay(client, changelog, position.stamp, begin, |(task, markers), slice| {
         if slice.position() > position {
             return Ok(());

@@ -7,6 +7,7 @@ use tagline_state::{Changelog, SharedStore};
 use super::Task;
 use super::operator_chain::OperatorChain;
 use crate::graph::annex::{Annex, AnnexKind};
+use crate::task::lanes::Lanes;
 
 /// Besides those of its operators, the task has one of its own, which is given after its host.
 pub(super) fn with_annexes(
@@ -20,21 +21,23 @@ pub(super) fn with_annexes(
     changelog.with_annexes(annexes.chain([(&host, 0, &own)]))
 }
 
-impl Task {
+impl Lanes {
     fn annexes(&self) -> impl Iterator<Item = &Annex> {
-        self.lanes.iter().flat_map(|lane| lane.graph.annexes())
+        self.iter().flat_map(|lane| lane.graph.annexes())
     }
 
+    /// Whether it, or its last commit, is in the middle of overdue work.
+    pub(super) fn has_work_under_way(&self) -> bool {
+        self.annexes().any(|it| it.kind == AnnexKind::Transient && it.has_entries())
+    }
+}
+
+impl Task {
     /// Takes note that the cluster uses this format or a later one. Its operators may have work that waited for that.
     pub fn note_format(&mut self, format: u32) {
         for lane in self.lanes.iter_mut().filter(|it| !it.graph.cluster_format.has(format)) {
             lane.graph.cluster_format.raise(format);
             lane.wake = Some(Duration::ZERO);
         }
-    }
-
-    /// Whether it, or its last commit, is in the middle of overdue work.
-    pub(super) fn has_work_under_way(&self) -> bool {
-        self.annexes().any(|it| it.kind == AnnexKind::Transient && it.has_entries())
     }
 }

@@ -27,9 +27,9 @@ pub(crate) fn is_archive(tag: Tag) -> bool {
 }
 
 /// The tags that the archives of one of this task's lanes may write.
-fn tags_of(wiring: &PlannedJob, task: u32, lane: &OperatorChain) -> impl Iterator<Item = Tag> {
+fn tags_of(planned: &PlannedJob, task: u32, lane: &OperatorChain) -> impl Iterator<Item = Tag> {
     let family = if lane.stage == 0 { 2 * lane.writable[0] } else { 2 * task + 1 };
-    let (anchor, space) = (wiring.changelog(task).anchor(), wiring.job.first_space);
+    let (anchor, space) = (planned.changelog(task).anchor(), planned.job.first_space);
     let indexes = (FIRST_INDEX..Tag::MAX_INDEX).rev().skip((family * TAGS_PER_LANE) as usize);
     indexes.take(TAGS_PER_LANE as usize).map(move |index| Tag::shared(anchor, space, index))
 }
@@ -45,13 +45,13 @@ pub(super) fn used_tags(lanes: &[OperatorChain]) -> BTreeSet<Tag> {
 
 /// Gives each archive the tag in which it has segments already, or else one in which none has. An upgrade may add and
 /// drop stores, so their order says nothing.
-pub(super) fn assign_tags(wiring: &PlannedJob, task: u32, lanes: &[OperatorChain]) {
+pub(super) fn assign_tags(planned: &PlannedJob, task: u32, lanes: &[OperatorChain]) {
     let mut used = used_tags(lanes);
     for lane in lanes {
         for (_, arena) in &lane.graph.archives {
             let own = arena.borrow().archive_tags();
-            let tag = tags_of(wiring, task, lane).find(|it| own.contains(it));
-            let tag = tag.or_else(|| tags_of(wiring, task, lane).find(|&it| used.insert(it)));
+            let tag = tags_of(planned, task, lane).find(|it| own.contains(it));
+            let tag = tag.or_else(|| tags_of(planned, task, lane).find(|&it| used.insert(it)));
             tag.inspect(|&tag| arena.borrow_mut().set_archive_tag(tag));
         }
     }

@@ -25,7 +25,10 @@ use tagline_state::Time;
 use super::inputs::Input;
 use super::{Task, TaskError};
 use crate::graph::InputGroup;
+use crate::graph::OperatorContext;
 use crate::message::{CLOCK_JITTER_MS, Message, WatermarkCap};
+use crate::task::inputs::Inputs;
+use crate::task::lanes::Lanes;
 use crate::watermark::millis;
 
 /// Clocks that keep their lead for this long are believed.
@@ -176,119 +179,81 @@ impl ClockJumpCheck {
         let believed = self.believed.entry(shard).or_insert(Time::MIN);
         *believed = level(&mark).max(*believed);
     }
-}
-
-impl Task {
-    /// Says whether the slice at the front of a feed has to wait, or is behind one that does. It is
-    /// then dropped, and will be offered again, unless it only waits for a schema.
-    pub(super) fn is_on_probation(
-        &mut self,
-        feed: InputGroup,
-        slice: &Slice,
-        unpacker: &mut Unpacker,
-    ) -> Result<bool, TaskError> {
-        let now = self.step.now;
-        if self.probation.trials.contains_key(&feed) {
-            if self.probation.hear(feed, slice, now) {
-                self.inputs.rewind();
-            }
-            return Ok(true);
-        }
-        if !self.probation.is_in_doubt(slice) {
-            return Ok(false);
-        } else if !self.would_leap(slice, unpacker)? {
-            self.watch_provisional(slice);
-            return Ok(false);
-        } else if self.step.awaits_schema() {
-            return Ok(true);
-        }
-        let deadline = (self.probation.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
-        let (task, shard, mark) = (self.id, slice.shard, slice.mark);
-        tracing::info!(?task, %shard, "the clocks have leapt; waiting to see whether they stay");
-        let trial = HeldSlice { shard, mark, wait: Wait::Until(deadline) };
-        self.probation.trials.insert(feed, trial);
-        Ok(true)
-    }
 
     /// Starts the wait of a provisional watermark, if this slice, which is in doubt, has one.
-    fn watch_provisional(&mut self, slice: &Slice) {
-        if let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&slice.tag)
-            && self.lanes[lane].graph.inlets[inlet].is_provisional
+    fn watch_provisional(
+        &mut self,
+        slice: &Slice,
+        lanes: &Lanes,
+        inputs: &Inputs,
+        step: &OperatorContext,
+    ) {
+        if let Some(&(_, Input::Source { lane, inlet })) = inputs.roles.get(&slice.tag)
+            && lanes[lane].graph.inlets[inlet].is_provisional
         {
-            let wait = Wait::Until(self.probation.sight(slice, self.step.now) + PROVISIONAL);
+            let wait = Wait::Until(self.sight(slice, step.now) + PROVISIONAL);
             let (shard, mark) = (slice.shard, slice.mark);
-            self.probation.provisional.entry(shard).or_insert(HeldSlice { shard, mark, wait });
+            self.provisional.entry(shard).or_insert(HeldSlice { shard, mark, wait });
         }
     }
 
     /// Ends that wait with the shard's answer.
-    fn decide_provisional(&mut self, trial: HeldSlice, clocks: Option<ShardClocks>) {
+    fn decide_provisional(
+        &mut self,
+        trial: HeldSlice,
+        clocks: Option<ShardClocks>,
+        lanes: &mut Lanes,
+        inputs: &mut Inputs,
+    ) {
         if let Some(end) = trial.disproved_until(clocks) {
-            return self.probation.note_disproved(trial, end);
+            return self.note_disproved(trial, end);
         }
         let wall_ms = clocks.map_or(wall(&trial.mark), |it| it.wall_ms as Time);
-        self.lift_provisional_watermarks(trial.shard, wall_ms.saturating_add(TOLERANCE_MS));
-        self.probation.note_believed(trial);
+        lanes.lift_provisional_watermarks(
+            trial.shard,
+            wall_ms.saturating_add(TOLERANCE_MS),
+            inputs,
+        );
+        self.note_believed(trial);
     }
 
     /// Has the shard asked about each leap that no slice has decided in time.
-    pub(super) fn end_probations(&mut self) {
-        for trial in self.probation.provisional.values_mut() {
-            if matches!(trial.wait, Wait::Until(deadline) if deadline <= self.step.now) {
+    pub(super) fn end_overdue_waits(&mut self, inputs: &Inputs, step: &OperatorContext) {
+        for trial in self.provisional.values_mut() {
+            if matches!(trial.wait, Wait::Until(deadline) if deadline <= step.now) {
                 trial.wait = Wait::ForAnswer;
             }
         }
-        for (feed, trial) in &mut self.probation.trials {
-            if matches!(trial.wait, Wait::Until(deadline) if deadline <= self.step.now)
-                && self.inputs.queues.get(feed).is_none_or(|queue| queue.is_empty())
+        for (feed, trial) in &mut self.trials {
+            if matches!(trial.wait, Wait::Until(deadline) if deadline <= step.now)
+                && inputs.queues.get(feed).is_none_or(|queue| queue.is_empty())
             {
                 trial.wait = Wait::ForAnswer;
             }
         }
     }
+}
 
-    /// A slice that waits until the task [hears of the clocks](Task::hear_of_clocks) of its shard.
-    pub fn clock_question(&self) -> Option<Position> {
-        let ClockJumpCheck { trials, provisional, .. } = &self.probation;
-        trials
-            .values()
-            .chain(provisional.values())
-            .find(|it| it.is_asking())
-            .map(HeldSlice::position)
-    }
-
-    /// Takes a shard's answer, if it gave one. The leap is believed unless the clocks have gone back.
-    pub fn hear_of_clocks(&mut self, question: Position, clocks: Option<ShardClocks>) {
-        let is_answered = |trial: &HeldSlice| trial.position() == question && trial.is_asking();
-        if let Entry::Occupied(trial) = self.probation.provisional.entry(question.shard)
-            && is_answered(trial.get())
-        {
-            let trial = trial.remove();
-            self.decide_provisional(trial, clocks);
-        }
-        let Some((&feed, trial)) = self.probation.trials.iter().find(|it| is_answered(it.1)) else {
-            return;
-        };
-        match trial.disproved_until(clocks) {
-            Some(end) => self.probation.disprove(feed, end),
-            None => self.probation.believe(feed),
-        }
-        self.inputs.rewind();
-    }
-
+impl Lanes {
     /// Whether a new record of the slice takes a watermark that results wait for beyond the steady time, or
     /// may do so once the task has its schema.
-    fn would_leap(&mut self, slice: &Slice, unpacker: &mut Unpacker) -> Result<bool, TaskError> {
-        let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&slice.tag) else {
+    fn would_leap(
+        &mut self,
+        slice: &Slice,
+        inputs: &Inputs,
+        step: &mut OperatorContext,
+        unpacker: &mut Unpacker,
+    ) -> Result<bool, TaskError> {
+        let Some(&(_, Input::Source { lane, inlet })) = inputs.roles.get(&slice.tag) else {
             return Ok(false);
         };
-        let inlet = &mut self.lanes[lane].graph.inlets[inlet];
+        let inlet = &mut self[lane].graph.inlets[inlet];
         if !(inlet.has_probation && inlet.clock.is_awaited()) {
             return Ok(false);
         }
-        self.step.origin = None;
+        step.origin = None;
         let (mark, partition) = (slice.mark, slice.tag.index());
-        let start = self.inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
+        let start = inputs.furthest(slice.tag).map_or(mark.offset, |it| it.0.offset);
         for record in unpacker.records(Batch::parse(&slice.data)?)? {
             let (record, logged) = (record?, mark.logged_ms as Time);
             let (offset, headers) = (mark.offset + u64::from(record.index), record.headers());
@@ -303,21 +268,83 @@ impl Task {
                 offset,
                 logged,
             };
-            let believed = inlet.intake.peek(
-                &mut self.step,
-                &message,
-                WatermarkCap::new(&mark, record.timestamp_ms),
-            );
-            let capped = inlet.intake.peek(
-                &mut self.step,
-                &message,
-                WatermarkCap::new(&mark, 0).disproved(true),
-            );
-            if believed > capped.max(Some(inlet.clock.get())) || self.step.awaits_schema() {
+            let believed =
+                inlet.intake.peek(step, &message, WatermarkCap::new(&mark, record.timestamp_ms));
+            let capped =
+                inlet.intake.peek(step, &message, WatermarkCap::new(&mark, 0).disproved(true));
+            if believed > capped.max(Some(inlet.clock.get())) || step.awaits_schema() {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+}
+
+impl Task {
+    /// Says whether the slice at the front of a feed has to wait, or is behind one that does. It is
+    /// then dropped, and will be offered again, unless it only waits for a schema.
+    pub(super) fn waits_for_clocks(
+        &mut self,
+        feed: InputGroup,
+        slice: &Slice,
+        unpacker: &mut Unpacker,
+    ) -> Result<bool, TaskError> {
+        let now = self.step.now;
+        if self.clock_jump_check.trials.contains_key(&feed) {
+            if self.clock_jump_check.hear(feed, slice, now) {
+                self.inputs.rewind();
+            }
+            return Ok(true);
+        }
+        if !self.clock_jump_check.is_in_doubt(slice) {
+            return Ok(false);
+        } else if !self.lanes.would_leap(slice, &self.inputs, &mut self.step, unpacker)? {
+            self.clock_jump_check.watch_provisional(slice, &self.lanes, &self.inputs, &self.step);
+            return Ok(false);
+        } else if self.step.awaits_schema() {
+            return Ok(true);
+        }
+        let deadline = (self.clock_jump_check.sight(slice, now) + PROBATION).max(now + MIN_WAIT);
+        let (task, shard, mark) = (self.planned.id, slice.shard, slice.mark);
+        tracing::info!(?task, %shard, "the clocks have leapt; waiting to see whether they stay");
+        let trial = HeldSlice { shard, mark, wait: Wait::Until(deadline) };
+        self.clock_jump_check.trials.insert(feed, trial);
+        Ok(true)
+    }
+
+    /// A slice that waits until the task [hears of the clocks](Task::hear_of_clocks) of its shard.
+    pub fn clock_question(&self) -> Option<Position> {
+        let ClockJumpCheck { trials, provisional, .. } = &self.clock_jump_check;
+        trials
+            .values()
+            .chain(provisional.values())
+            .find(|it| it.is_asking())
+            .map(HeldSlice::position)
+    }
+
+    /// Takes a shard's answer, if it gave one. The leap is believed unless the clocks have gone back.
+    pub fn hear_of_clocks(&mut self, question: Position, clocks: Option<ShardClocks>) {
+        let is_answered = |trial: &HeldSlice| trial.position() == question && trial.is_asking();
+        if let Entry::Occupied(trial) = self.clock_jump_check.provisional.entry(question.shard)
+            && is_answered(trial.get())
+        {
+            let trial = trial.remove();
+            self.clock_jump_check.decide_provisional(
+                trial,
+                clocks,
+                &mut self.lanes,
+                &mut self.inputs,
+            );
+        }
+        let Some((&feed, trial)) = self.clock_jump_check.trials.iter().find(|it| is_answered(it.1))
+        else {
+            return;
+        };
+        match trial.disproved_until(clocks) {
+            Some(end) => self.clock_jump_check.disprove(feed, end),
+            None => self.clock_jump_check.believe(feed),
+        }
+        self.inputs.rewind();
     }
 }
 

@@ -71,14 +71,14 @@ impl CommitPolicy {
 impl Task {
     /// The next record to append, if one is due. Call it after every turn, until it gives none.
     pub fn poll_marker(&mut self, now: Duration) -> Option<Marker> {
-        self.pinning.pass_time_if_young(now);
-        let has_news =
-            self.may_announce() && self.readers.iter().any(|it| it.has_news(&self.lanes));
-        if self.has_changes() || self.cadence.is_wanted || has_news {
-            self.cadence.changed_at.get_or_insert(now);
+        self.hold_tracker.pass_time_if_young(now);
+        let has_news = self.may_announce()
+            && self.announcement_senders.iter().any(|it| it.has_news(&self.lanes));
+        if self.has_changes() || self.commit_policy.is_wanted || has_news {
+            self.commit_policy.changed_at.get_or_insert(now);
         }
-        if self.cadence.is_opening && self.announcers.iter().any(|it| it.has_news()) {
-            (self.cadence.is_opening, self.cadence.next_watermark) =
+        if self.commit_policy.is_opening && self.watermark_senders.iter().any(|it| it.has_news()) {
+            (self.commit_policy.is_opening, self.commit_policy.next_watermark) =
                 (false, now + self.step.stagger);
         }
         if !self.markers.has_queued() && self.commit_due().is_some_and(|due| due <= now) {
@@ -108,8 +108,8 @@ impl Task {
     }
 
     fn may_announce(&self) -> bool {
-        !(self.readers.is_empty() || self.handover.is_paused())
-            && self.graph().cluster_format.has(ANNOUNCEMENT_FORMAT)
+        !(self.announcement_senders.is_empty() || self.handover.is_paused())
+            && self.lanes.graph().cluster_format.has(ANNOUNCEMENT_FORMAT)
     }
 
     fn commit_due(&self) -> Option<Duration> {
@@ -119,12 +119,14 @@ impl Task {
         } else if self.is_blocked() {
             return Some(Duration::ZERO);
         }
-        let CommitPolicy { interval, next_commit, next_watermark, changed_at, .. } = self.cadence;
-        let is_starting = !self.cadence.has_committed && self.has_backlog();
-        let is_awaited = self.cadence.is_awaited || !self.step.outbox.is_empty();
+        let CommitPolicy { interval, next_commit, next_watermark, changed_at, .. } =
+            self.commit_policy;
+        let is_starting = !self.commit_policy.has_committed && self.has_backlog();
+        let is_awaited = self.commit_policy.is_awaited || !self.step.outbox.is_empty();
         let is_prompt = interval.is_some() || is_starting || is_awaited;
         let changes = changed_at.map(|at| if is_prompt { at } else { at + PROGRESS_DELAY });
-        let watermark = self.announcers.iter().any(|it| it.has_news()).then_some(next_watermark);
+        let watermark =
+            self.watermark_senders.iter().any(|it| it.has_news()).then_some(next_watermark);
         let progress = self.forwarding.as_ref().and_then(Forwarding::commit_due);
         let page = self.step.pages.front().map(|_| Duration::ZERO);
         let position = self.positions.as_ref().and_then(Positions::commit_due);
@@ -138,31 +140,34 @@ impl Task {
     pub(super) fn commit(&mut self, now: Duration) {
         let is_whole = !self.lanes.iter().any(|lane| lane.buffers_events());
         assert!(is_whole, "a commit would leave out events that are only in memory");
-        let (mut outputs, cadence) = (self.step.outbox.take(), &mut self.cadence);
-        if now >= cadence.next_watermark {
-            for announcer in self.announcers.iter_mut().filter(|it| it.has_news()) {
+        let (mut outputs, commit_policy) = (self.step.outbox.take(), &mut self.commit_policy);
+        if now >= commit_policy.next_watermark {
+            for announcer in self.watermark_senders.iter_mut().filter(|it| it.has_news()) {
                 outputs.push(announcer.announce());
-                cadence.next_watermark = now + WATERMARK_PERIOD;
+                commit_policy.next_watermark = now + WATERMARK_PERIOD;
             }
         }
         if let Some(forwarding) = &mut self.forwarding {
-            forwarding.announce(now, &self.wiring, &self.lanes, &mut outputs);
+            forwarding.announce(now, &self.planned, &self.lanes, &mut outputs);
         }
-        if let Some(interval) = cadence.interval {
+        if let Some(interval) = commit_policy.interval {
             // On the beat, so that a driver's coarse timer does not stretch every interval.
-            let on_beat = cadence.next_commit + interval;
-            cadence.next_commit =
+            let on_beat = commit_policy.next_commit + interval;
+            commit_policy.next_commit =
                 if on_beat > now { on_beat.min(now + interval) } else { now + interval };
         }
-        (cadence.changed_at, cadence.is_forced, cadence.is_wanted) = (None, false, false);
-        (cadence.has_committed, cadence.is_awaited) = (true, false);
+        (commit_policy.changed_at, commit_policy.is_forced, commit_policy.is_wanted) =
+            (None, false, false);
+        (commit_policy.has_committed, commit_policy.is_awaited) = (true, false);
         if self.may_announce() {
-            self.readers.iter_mut().for_each(|it| it.announce(now, &self.lanes, &mut outputs));
+            self.announcement_senders
+                .iter_mut()
+                .for_each(|it| it.announce(now, &self.lanes, &mut outputs));
         }
         let progress = Progress::new(self.inputs.consumed);
         outputs.extend(self.aging.commit(&self.lanes));
         self.positions.iter_mut().for_each(|it| it.announce(now, &mut outputs));
-        self.save_trim_point();
+        self.hold_tracker.save_trim_point(&self.lanes, &self.changelog, &mut self.markers);
         self.markers.commit(&mut self.changelog, outputs, progress);
         if self.changelog.is_seal_due() {
             self.markers.commit(&mut self.changelog, Vec::new(), progress);

@@ -16,6 +16,9 @@ use super::delayed_trims::SavedTrims;
 use super::inputs::Input;
 use super::watermark_catch_up::MAX_GAP;
 use super::{Task, archives};
+use crate::task::lanes::Lanes;
+use crate::task::marker::Markers;
+use tagline_state::Changelog;
 
 /// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
 const LAST_REPEAT_SWEEPS: u32 = 32;
@@ -121,24 +124,46 @@ impl HoldTracker {
             false => trim.or(self.awaiting_copies.drain(..).next_back().map(|it| it.1)),
         }
     }
+
+    /// Takes over the trims of earlier instances. Called when the replay has ended, so that all that
+    /// the task knows is in saved markers.
+    pub(super) fn inherit_trims(
+        &mut self,
+        lanes: &Lanes,
+        changelog: &Changelog,
+        markers: &mut Markers,
+    ) {
+        let history = lanes.graph().history;
+        self.delayed = self.saved_trims.resume(history).collect();
+        let trim = match history.is_zero() {
+            true => markers.trim_point(changelog.needed_from()),
+            false => self.delayed.iter().rfind(|it| it.0.is_zero()).map(|it| it.1),
+        };
+        self.inherited = trim.map(|trim| (markers.end() + 1, trim));
+    }
+
+    /// Whether that marker, if it was asked for, has been saved.
+    pub(super) fn is_confirmed(&self, markers: &Markers) -> bool {
+        markers.is_saved_to(self.withheld_until)
+    }
+
+    /// Called just before a commit.
+    pub(super) fn save_trim_point(
+        &mut self,
+        lanes: &Lanes,
+        changelog: &Changelog,
+        markers: &mut Markers,
+    ) {
+        let (now, history) = (self.running_time, lanes[0].graph.history);
+        let trim = || markers.trim_point(changelog.needed_from());
+        self.saved_trims.note(now, history, trim);
+    }
 }
 
 impl Task {
-    /// Takes over the trims of earlier instances. Called when the replay has ended, so that all that
-    /// the task knows is in saved markers.
-    pub(super) fn inherit_trims(&mut self) {
-        let (history, pinning) = (self.lanes[0].graph.history, &mut self.pinning);
-        pinning.delayed = pinning.saved_trims.resume(history).collect();
-        let trim = match history.is_zero() {
-            true => self.markers.trim_point(self.changelog.needed_from()),
-            false => pinning.delayed.iter().rfind(|it| it.0.is_zero()).map(|it| it.1),
-        };
-        pinning.inherited = trim.map(|trim| (self.markers.end() + 1, trim));
-    }
-
     /// Gives the inherited trim once, when a saved marker shows that the log has what was replayed.
     pub fn poll_inherited_trim(&mut self) -> Option<(ShardId, Tag, Stamp)> {
-        let HoldTracker { inherited, withheld_until, .. } = &mut self.pinning;
+        let HoldTracker { inherited, withheld_until, .. } = &mut self.hold_tracker;
         let (_, trim) =
             inherited.take_if(|(place, _)| self.markers.is_saved_to(*place.max(withheld_until)))?;
         (!self.handover.is_outgoing).then(|| (trim.shard, self.markers.tag(), trim.stamp))
@@ -147,56 +172,49 @@ impl Task {
     /// Gives the pins that an earlier sweep asked for, and asks for new ones if anything changed.
     pub fn sweep(&mut self) -> Option<HoldsAndTrims> {
         // Once its first stage has ended, its cursors pass input that it leaves to another.
-        if !self.is_confirmed() || self.handover.has_ended() || self.handover.ended_stages > 0 {
+        if !self.hold_tracker.is_confirmed(&self.markers)
+            || self.handover.has_ended()
+            || self.handover.ended_stages > 0
+        {
             return None;
         }
-        let ready = self.pinning.prepared.take_if(|(place, _)| self.markers.is_saved_to(*place));
-        let has_moved = self.pinning.prepared_at != Some(self.markers.end());
-        self.pinning.is_wanted = has_moved && self.pinning.prepared.is_none();
+        let ready =
+            self.hold_tracker.prepared.take_if(|(place, _)| self.markers.is_saved_to(*place));
+        let has_moved = self.hold_tracker.prepared_at != Some(self.markers.end());
+        self.hold_tracker.is_wanted = has_moved && self.hold_tracker.prepared.is_none();
         if !self.has_changes() {
             self.note_commit();
         }
-        let Some((_, pins)) = ready else { return self.pinning.repeat() };
-        self.pinning.idle_sweeps = 0;
+        let Some((_, pins)) = ready else { return self.hold_tracker.repeat() };
+        self.hold_tracker.idle_sweeps = 0;
         Some(pins)
     }
 
     /// Has it commit soon, whether or not anything has changed, and give out no pins until that is
     /// saved. Those that it has given out are taken to be lost.
     pub fn confirm_with_marker(&mut self) {
-        self.cadence.is_wanted = true;
-        self.pinning.withheld_until = self.markers.end() + 1;
-        self.pinning.watermarks.clear();
-    }
-
-    /// Whether that marker, if it was asked for, has been saved.
-    pub(super) fn is_confirmed(&self) -> bool {
-        self.markers.is_saved_to(self.pinning.withheld_until)
-    }
-
-    /// Called just before a commit.
-    pub(super) fn save_trim_point(&mut self) {
-        let (now, history) = (self.pinning.running_time, self.lanes[0].graph.history);
-        let trim = || self.markers.trim_point(self.changelog.needed_from());
-        self.pinning.saved_trims.note(now, history, trim);
+        self.commit_policy.is_wanted = true;
+        self.hold_tracker.withheld_until = self.markers.end() + 1;
+        self.hold_tracker.watermarks.clear();
     }
 
     /// Called when all that the task has done is in markers.
     pub(super) fn note_commit(&mut self) {
-        if std::mem::take(&mut self.pinning.is_wanted) {
-            self.pinning.prepared_at = Some(self.markers.end());
-            self.pinning.prepared = Some((self.markers.end(), self.pins()));
+        if std::mem::take(&mut self.hold_tracker.is_wanted) {
+            self.hold_tracker.prepared_at = Some(self.markers.end());
+            self.hold_tracker.prepared = Some((self.markers.end(), self.pins()));
             self.prepare_handover_report();
         }
     }
 
     fn pins(&mut self) -> HoldsAndTrims {
-        let (stages, number) = self.wiring.locate(self.id.index);
+        let (stages, number) = self.planned.place();
         let cursors: BTreeMap<_, _> =
             self.inputs.queues.keys().map(|&it| (it, self.inputs.cursor(it))).collect();
         let mut pins = HoldsAndTrims::default();
-        let old_tags =
-            Vec::from_iter(self.inputs.roles.keys().copied().filter(|&it| self.is_old(it)));
+        let old_tags = Vec::from_iter(
+            self.inputs.roles.keys().copied().filter(|&it| self.handover.is_old(it, &self.planned)),
+        );
         self.inputs.reached.for_each(|(tag, shard), reached| {
             let (feed, input) = self.inputs.roles[&tag];
             let mut stamp = cursors[&feed].on(shard);
@@ -206,7 +224,7 @@ impl Task {
             if self.inputs.finished.get(&(tag, shard)) == Some(&reached.stamp) {
                 stamp = stamp.max(reached.stamp);
             }
-            let own = (shard, self.id.holder(), tag, stamp);
+            let own = (shard, self.planned.id.holder(), tag, stamp);
             match input {
                 // Other tasks read it too, and it is deleted when the rescale ends.
                 _ if old_tags.contains(&tag) => {}
@@ -218,31 +236,37 @@ impl Task {
                 // On each shard one reader trims, having made sure that all have a hold, so the
                 // slowest decides.
                 Input::Watermarks { .. } => {
-                    let before = self.pinning.watermarks.insert((tag, shard), reached.offset);
+                    let before = self.hold_tracker.watermarks.insert((tag, shard), reached.offset);
                     if before == Some(reached.offset) {
                         return;
                     }
                     pins.holds.push(own);
-                    let readers = self.wiring.layout.stages[stages.start].tasks;
+                    let readers = self.planned.layout.stages[stages.start].tasks;
                     if u32::from(shard.0) % readers == number {
-                        let indices = (self.id.index - number..).take(readers as usize);
-                        let holders = indices.map(|index| TaskId { index, ..self.id }.holder());
+                        let indices = (self.planned.id.index - number..).take(readers as usize);
+                        let holders =
+                            indices.map(|index| TaskId { index, ..self.planned.id }.holder());
                         let holds = holders.map(|it| (shard, it, tag, Stamp::ZERO)).collect();
                         let trim = HoldsAndTrims { holds, trims: vec![(shard, tag, stamp)] };
                         pins.add(&trim);
-                        self.pinning.repeats.insert((tag, shard), trim);
+                        self.hold_tracker.repeats.insert((tag, shard), trim);
                     }
                 }
             }
         });
-        let (holder, ticks) = (self.id.holder(), self.wiring.job.ticks());
-        pins.holds.extend(self.tick_holds().map(|(shard, stamp)| (shard, holder, ticks, stamp)));
+        let (holder, ticks) = (self.planned.id.holder(), self.planned.job.ticks());
+        pins.holds.extend(
+            self.aging.tick_holds(&self.inputs).map(|(shard, stamp)| (shard, holder, ticks, stamp)),
+        );
         let (tag, trim) =
             (self.markers.tag(), self.markers.trim_point(self.changelog.needed_from()));
-        let trim = self.pinning.delay(self.lanes[0].graph.history, self.handover.is_outgoing, trim);
+        let trim =
+            self.hold_tracker.delay(self.lanes[0].graph.history, self.handover.is_outgoing, trim);
         pins.trims.extend(trim.map(|it| (it.shard, tag, it.stamp)));
-        self.pin_ancestors(&mut pins);
-        pins.trims.extend(archives::trims(&self.lanes).filter(|it| self.may_trim(it.1)));
+        self.handover.pin_ancestors(&mut pins, &self.changelog);
+        pins.trims.extend(
+            archives::trims(&self.lanes).filter(|it| self.handover.may_trim(it.1, &self.planned)),
+        );
         pins
     }
 }

@@ -16,6 +16,7 @@ use super::Task;
 use super::inputs::{Input, InputPosition, Inputs};
 use crate::StartOffset;
 use crate::graph::InputGroup;
+use crate::task::lanes::Lanes;
 
 impl Inputs {
     /// Whether the task has read nothing of its own beyond this position.
@@ -38,24 +39,38 @@ impl Inputs {
             Vec::from_iter(self.queues.keys().copied().filter(|&feed| self.lacks_cursor(feed)));
         self.inherited.retain(|(tag, _), _| lacking.contains(&self.roles[tag].0));
     }
-}
 
-impl Task {
     /// Takes the positions in its partitions as inherited, if they may have been reached in separate feeds.
-    pub(super) fn inherit_from_merged_feeds(&mut self) {
-        if self.graph().inlets.iter().any(|it| it.feed != it.asked_feed) {
-            let Inputs { reached, inherited, .. } = &mut self.inputs;
+    pub(super) fn inherit_from_merged_feeds(&mut self, lanes: &Lanes) {
+        if lanes.graph().inlets.iter().any(|it| it.feed != it.asked_feed) {
+            let Inputs { reached, inherited, .. } = self;
             reached.for_each(|input, position| {
                 inherited.extend((!input.0.is_shared()).then_some((input, position.stamp)));
             });
         }
     }
+}
 
+impl Lanes {
+    /// A table is always read whole.
+    #[inline]
+    pub(super) fn start_in(&self, tag: Tag, input: Input) -> StartOffset {
+        let Input::Source { inlet, .. } = input else { return StartOffset::default() };
+        let source = &self.graph().inlets[inlet];
+        source.frontier.as_ref().map_or(source.starts.of(tag.index()), |_| StartOffset::default())
+    }
+}
+
+impl Task {
     /// If no [cursor](Task::subscription) will do for a feed: the stamps after which some of its tags go on.
     /// The others are read from their oldest slices. So are its ticks, if they have been trimmed further.
     pub fn separate_starts(&self, feed: InputGroup) -> Option<BTreeMap<Tag, Stamp>> {
         self.inputs.lacks_cursor(feed).then(|| {
-            let ticks = self.tick_holds().next().map(|(_, stamp)| (self.wiring.job.ticks(), stamp));
+            let ticks = self
+                .aging
+                .tick_holds(&self.inputs)
+                .next()
+                .map(|(_, stamp)| (self.planned.job.ticks(), stamp));
             self.partition_starts(feed).chain(ticks).collect()
         })
     }
@@ -67,7 +82,9 @@ impl Task {
             Some((reached, _)) => reached.stamp.previous(),
             None => self.start_offset(tag).unread_through,
         };
-        partitions.map(move |(tag, _)| (tag, start(tag))).chain(self.writers.starts(feed))
+        partitions
+            .map(move |(tag, _)| (tag, start(tag)))
+            .chain(self.announcement_receiver.starts(feed))
     }
 
     /// The stamps after which it is to start those of a feed's partitions that it does not read whole, until it has.
@@ -79,14 +96,6 @@ impl Task {
 
     /// Where its job starts in one of its partitions.
     pub fn start_offset(&self, partition: Tag) -> StartOffset {
-        self.start_in(partition, self.inputs.roles[&partition].1)
-    }
-
-    /// A table is always read whole.
-    #[inline]
-    pub(super) fn start_in(&self, tag: Tag, input: Input) -> StartOffset {
-        let Input::Source { inlet, .. } = input else { return StartOffset::default() };
-        let source = &self.graph().inlets[inlet];
-        source.frontier.as_ref().map_or(source.starts.of(tag.index()), |_| StartOffset::default())
+        self.lanes.start_in(partition, self.inputs.roles[&partition].1)
     }
 }

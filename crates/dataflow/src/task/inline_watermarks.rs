@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use tagline_state::Time;
 
-use super::Task;
 use super::operator_chain::{OperatorChain, settle};
+use crate::graph::OperatorContext;
 use crate::graph::inline_watermarks::{InlineWatermarkSender, Member};
 use crate::plan::PlannedJob;
+use crate::task::lanes::Lanes;
 
 impl InlineWatermarkSender {
     /// One for each serial carrier that these lanes send to.
-    pub(super) fn all(wiring: &PlannedJob, lanes: &[OperatorChain]) -> Vec<Self> {
+    pub(super) fn all(planned: &PlannedJob, lanes: &[OperatorChain]) -> Vec<Self> {
         let graph = &lanes[0].graph;
         let of_carrier = |carrier: usize| {
             let it = &graph.shuffles[carrier];
@@ -26,8 +27,8 @@ impl InlineWatermarkSender {
                 Some(Member { shuffle, grain, lanes: clocks.collect(), announced: Time::MIN })
             };
             let members = graph.members(carrier).into_iter().filter_map(member).collect();
-            let receivers = 0..wiring.layout.stages[it.to].tasks;
-            let tags = receivers.map(|task| wiring.events(carrier, it.to, task)).collect();
+            let receivers = 0..planned.layout.stages[it.to].tasks;
+            let tags = receivers.map(|task| planned.events(carrier, it.to, task)).collect();
             Some(Self { tags, first_lane, members })
         };
         let carriers = graph.shuffles.iter().enumerate();
@@ -36,27 +37,27 @@ impl InlineWatermarkSender {
     }
 }
 
-impl Task {
+impl Lanes {
     /// If the task sends serial shuffles, finishes what is due in its other lanes before the `next` one takes
     /// a record. Says no if the turn was over first.
-    pub(super) fn settle_other_lanes(&mut self, next: usize) -> bool {
-        if self.step.serial_announcers.is_empty() || self.reading_lane == Some(next) {
+    pub(super) fn settle_other_lanes(&mut self, next: usize, step: &mut OperatorContext) -> bool {
+        if step.serial_announcers.is_empty() || self.reading == Some(next) {
             return true;
         }
-        let unsettled = self.reading_lane.map_or(0..self.lanes.len(), |it| it..it + 1);
+        let unsettled = self.reading.map_or(0..self.len(), |it| it..it + 1);
         for index in unsettled {
-            let lane = &mut self.lanes[index];
+            let lane = &mut self[index];
             if lane.stage > 0 {
                 break;
             }
             lane.wake = Some(Duration::ZERO);
-            lane.enter(index, &mut self.step);
-            lane.show_source_clocks(&mut self.step);
-            if !settle(&lane.graph, &mut self.step) {
+            lane.enter(index, step);
+            lane.show_source_clocks(step);
+            if !settle(&lane.graph, step) {
                 return false;
             }
         }
-        self.reading_lane = Some(next);
+        self.reading = Some(next);
         true
     }
 }

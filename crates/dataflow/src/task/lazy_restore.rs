@@ -14,11 +14,22 @@ use tagline_state::{Fetch, Memory, Store, Unavailable};
 
 use super::marker::{commits_in, replay_start};
 use super::{Task, TaskError};
+use tagline_state::Changelog;
 
 /// The most blocks that one store moves to the cache in a sweep.
 const SWEEP_SPILL_BLOCKS: usize = 512;
 /// A task that is building its indexes has a turn this often, even if it has no input.
 const INDEXING_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Whether it has any store that is fetched on demand.
+fn can_start_early(changelog: &Changelog) -> bool {
+    changelog.arenas().any(|arena| arena.is_on_demand)
+}
+
+/// The size of the live state in those stores.
+pub(super) fn on_demand_bytes(changelog: &Changelog) -> u64 {
+    changelog.arenas().filter(|it| it.is_on_demand).map(|it| it.live_bytes()).sum()
+}
 
 impl Task {
     /// Has a task that has no state yet use a worker's budget and cache.
@@ -27,17 +38,12 @@ impl Task {
         self.handover.memory = memory.clone();
     }
 
-    /// Whether it has any store that is fetched on demand.
-    fn can_start_early(&self) -> bool {
-        self.changelog.arenas().any(|arena| arena.is_on_demand)
-    }
-
     /// Given the changelog's last marker, gives the first that has to be replayed, unless all do.
     pub fn recent_start(&mut self, last: &Slice) -> Result<Option<Stamp>, TaskError> {
-        let start = replay_start(last)?.filter(|_| self.can_start_early());
+        let start = replay_start(last)?.filter(|_| can_start_early(&self.changelog));
         self.markers.is_recent_only = start.is_some();
         if let Some(start) = start {
-            tracing::debug!(task = ?self.id, %start, "replaying only the recent markers");
+            tracing::debug!(task = ?self.planned.id, %start, "replaying only the recent markers");
         }
         Ok(start)
     }
@@ -45,11 +51,6 @@ impl Task {
     /// Has a standby leave the older entries of the stores that are fetched on demand in the log.
     pub fn keep_only_indexes(&mut self) {
         self.changelog.arenas().for_each(|mut arena| arena.keep_only_indexes());
-    }
-
-    /// The size of the live state in those stores.
-    pub(super) fn on_demand_bytes(&self) -> u64 {
-        self.changelog.arenas().filter(|it| it.is_on_demand).map(|it| it.live_bytes()).sum()
     }
 
     /// Notes that the replay starts at the oldest marker that is retained after all.
@@ -72,7 +73,7 @@ impl Task {
 
     /// The next part of its changelog, or of an ancestor's, that it wants read.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.changelog.poll_fetch().map(|it| if it.is_page { it } else { self.route(it) })
+        self.changelog.poll_fetch().map(|it| if it.is_page { it } else { self.handover.route(it) })
     }
 
     /// Whether it has asked for anything that it has not been given.
@@ -89,7 +90,7 @@ impl Task {
             true => self.changelog.supply_page(fetch, slices.first().map(|it| &it.data[..])),
             false => self.changelog.supply(fetch, &commits_in(slices)?)?,
         };
-        is_enough.then_some(()).ok_or(TaskError::Lost(fetch.ancestor.unwrap_or(self.changelog())))
+        is_enough.then_some(()).ok_or(TaskError::Lost(fetch.ancestor.unwrap_or(self.markers.tag())))
     }
 
     /// As [`Task::load_all_state`], after a turn was abandoned for this reason. Unless state has only to be moved, no

@@ -13,17 +13,22 @@ use super::handover::raise_partition;
 use super::inputs::Input;
 use super::operator_chain::settle;
 use super::{Task, TaskError};
+use crate::graph::OperatorContext;
 use crate::graph::idleness::{FOREIGN_TICK_MS, Tick};
 use crate::graph::{InputGroup, SourceNode};
+use crate::task::handover::Handover;
+use crate::task::inputs::Inputs;
+use crate::task::lanes::Lanes;
+use tagline_state::Table;
 
-impl Task {
+impl Lanes {
     /// Does all that is due in the first stage, before its clocks rise without a record. Says no if the turn was over first.
-    pub(super) fn settle_first_stage(&mut self) -> bool {
-        for index in 0..self.lanes.partition_point(|lane| lane.stage == 0) {
-            if !self.settle_other_lanes(index) {
+    pub(super) fn settle_first_stage(&mut self, step: &mut OperatorContext) -> bool {
+        for index in 0..self.partition_point(|lane| lane.stage == 0) {
+            if !self.settle_other_lanes(index, step) {
                 return false;
             }
-            let (lane, step) = (&mut self.lanes[index], &mut self.step);
+            let lane = &mut self[index];
             lane.wake = Some(Duration::ZERO);
             lane.enter(index, step);
             lane.show_source_clocks(step);
@@ -36,27 +41,65 @@ impl Task {
 
     /// Notes that it has taken a slice at this position. Tables are read in the log's order, so every
     /// version before that in the same feed has been taken too.
-    pub(super) fn raise_frontiers(&mut self, feed: InputGroup, position: Time) {
-        if !self.lanes[0].graph.reads_tables() || self.handover.ended_stages > 0 {
+    pub(super) fn raise_frontiers(
+        &self,
+        feed: InputGroup,
+        position: Time,
+        inputs: &Inputs,
+        handover: &Handover,
+        step: &mut OperatorContext,
+    ) {
+        if !self[0].graph.reads_tables() || handover.ended_stages > 0 {
             return;
         }
-        for &(its_feed, input) in self.inputs.roles.values() {
+        for &(its_feed, input) in inputs.roles.values() {
             if let Input::Source { lane, inlet } = input
-                && let Some(frontier) = &self.lanes[lane].graph.inlets[inlet].frontier
+                && let Some(frontier) = &self[lane].graph.inlets[inlet].frontier
                 && its_feed == feed
             {
-                self.step.raise(frontier, position);
+                step.raise(frontier, position);
             }
         }
     }
 
+    /// The same for those that follow the log's clock, if any result waits for that.
+    fn follow_log_clock(
+        &mut self,
+        feed: InputGroup,
+        tick: &Slice,
+        inputs: &Inputs,
+        received: &mut Table<usize, Time>,
+    ) {
+        for (&tag, &(its_feed, input)) in &inputs.roles {
+            if let Input::Source { lane, inlet } = input
+                && let SourceNode { follows_log_clock: true, clock, .. } =
+                    &self[lane].graph.inlets[inlet]
+                && its_feed == feed
+                && clock.is_awaited()
+            {
+                let home = inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
+                let slack = if home == tick.shard { 0 } else { FOREIGN_TICK_MS };
+                raise_partition(received, tag, clock, steady(&tick.mark) - slack);
+                self[lane].wake = Some(Duration::ZERO);
+            }
+        }
+    }
+
+    pub(super) fn resume_idleness(&mut self) {
+        for inlet in self.iter_mut().flat_map(|lane| &mut lane.graph.inlets) {
+            inlet.idleness.iter_mut().for_each(|it| inlet.clock.raise(it.watermark()));
+        }
+    }
+}
+
+impl Task {
     /// Shows a tick that the task is about to take to the feed's partitions that have an idle timeout.
     pub(super) fn time_quiet_partitions(
         &mut self,
         feed: InputGroup,
         tick: &Slice,
     ) -> Result<(), TaskError> {
-        self.follow_log_clock(feed, tick);
+        self.lanes.follow_log_clock(feed, tick, &self.inputs, &mut self.received);
         for (&tag, &(its_feed, input)) in &self.inputs.roles {
             if let Input::Source { lane, inlet } = input
                 && let SourceNode { idleness: Some(idleness), clock, .. } =
@@ -72,35 +115,12 @@ impl Task {
                     time: steady(&tick.mark),
                     is_from_home: furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard,
                     offset: furthest.map_or(0, |(reached, _)| reached.offset),
-                    limit: self.writers.idle_limit(tag),
+                    limit: self.announcement_receiver.idle_limit(tag),
                 });
                 clock.raise(idleness.watermark());
                 self.lanes[lane].wake = Some(Duration::ZERO);
             }
         }
         Ok(())
-    }
-
-    /// The same for those that follow the log's clock, if any result waits for that.
-    fn follow_log_clock(&mut self, feed: InputGroup, tick: &Slice) {
-        for (&tag, &(its_feed, input)) in &self.inputs.roles {
-            if let Input::Source { lane, inlet } = input
-                && let SourceNode { follows_log_clock: true, clock, .. } =
-                    &self.lanes[lane].graph.inlets[inlet]
-                && its_feed == feed
-                && clock.is_awaited()
-            {
-                let home = self.inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
-                let slack = if home == tick.shard { 0 } else { FOREIGN_TICK_MS };
-                raise_partition(&mut self.received, tag, clock, steady(&tick.mark) - slack);
-                self.lanes[lane].wake = Some(Duration::ZERO);
-            }
-        }
-    }
-
-    pub(super) fn resume_idleness(&mut self) {
-        for inlet in self.lanes.iter_mut().flat_map(|lane| &mut lane.graph.inlets) {
-            inlet.idleness.iter_mut().for_each(|it| inlet.clock.raise(it.watermark()));
-        }
     }
 }

@@ -22,6 +22,11 @@ use tagline_state::schema::shape::Shape;
 use super::Task;
 use crate::graph::answerer::{Answerer, KeyOwner};
 use crate::graph::division::{Division, KeyHasher};
+use crate::task::commit::CommitPolicy;
+use crate::task::lanes::Lanes;
+use crate::task::marker::Markers;
+use crate::task::plan::TaskPlan;
+use tagline_state::Changelog;
 
 /// A table that nobody has asked about for this long stops keeping its undo log.
 const IDLE_TIME: Duration = Duration::from_secs(60);
@@ -85,11 +90,92 @@ impl AskedTables {
     }
 }
 
+fn found(json: Option<String>, markers: &Markers) -> TaskAnswer {
+    if let Some(bytes) = json.as_ref().map(String::len).filter(|&it| it > MAX_ANSWER_BYTES) {
+        let most = MAX_ANSWER_BYTES >> 20;
+        return TaskAnswer::Failed(format!(
+            "the value has {bytes} bytes as JSON, and a lookup gives at most {most} MiB"
+        ));
+    }
+    let found = |json| LookupResult::Found { json, position: markers.last_saved() };
+    TaskAnswer::Final(json.map_or(LookupResult::NoEntry, found))
+}
+
+/// Has its changes committed without delay. Gives the place up to which commits must be saved for that.
+fn commit_promptly(
+    now: Duration,
+    changelog: &Changelog,
+    markers: &Markers,
+    commit_policy: &mut CommitPolicy,
+) -> u64 {
+    let has_changes = changelog.pending_bytes() > 0;
+    if has_changes {
+        commit_policy.hurry(now);
+    }
+    markers.end() + u64::from(has_changes)
+}
+
+/// The process that has a key, or what to say if it is not in this task.
+fn answerer_of<'a>(
+    name: &str,
+    key: &str,
+    planned: &TaskPlan,
+    lanes: &'a Lanes,
+) -> Result<&'a Answerer, TaskAnswer> {
+    let (graph, job) = (lanes.graph(), &planned.job.plan.name);
+    let Some(at) = graph.answerers.iter().position(|it| it.name == name) else {
+        return Err(TaskAnswer::Unknown(format!("job {job} has nothing to say of {name}")));
+    };
+    let Answerer { stage, owner, spell, .. } = &graph.answerers[at];
+    let text = spell(key).map_err(|it| TaskAnswer::Final(LookupResult::OtherKeyForm(it)))?;
+    let tasks = &planned.layout.stages[*stage];
+    let (number, partition) = match *owner {
+        KeyOwner::Partition(partitioner, inlet) => {
+            let partitions = planned.partitions_of(&graph.inlets[inlet].stream);
+            let partition = partitioner.partition(&text, partitions);
+            (tasks.owners[partition as usize], Some(partition))
+        }
+        KeyOwner::ByShuffle if planned.is_placed_by_hash(*stage, lanes) => {
+            (tasks.task_for(partition_hash(&text)), None)
+        }
+        KeyOwner::ByShuffle => {
+            let why = format!("job {job} cannot tell which of its tasks has a key of {name}");
+            return Err(TaskAnswer::Unknown(why));
+        }
+    };
+    if tasks.first_task + number != planned.id.index {
+        return Err(TaskAnswer::Elsewhere(tasks.first_task + number));
+    }
+    let mut lanes = lanes.iter().filter(|lane| lane.stage == *stage);
+    let lane = lanes.find(|lane| partition.is_none_or(|it| lane.writable[0] == it));
+    Ok(&lane.expect("a task has a lane for each of its partitions").graph.answerers[at])
+}
+
+impl TaskPlan {
+    /// Whether each key of a stage is in the task that its hash leads to.
+    fn is_placed_by_hash(&self, stage: usize, lanes: &Lanes) -> bool {
+        let (graph, tasks) = (lanes.graph(), &self.layout.stages[stage]);
+        let mut shuffles = graph.shuffles.iter().filter(|it| it.to == stage);
+        let shares_partitions = tasks.tasks > tasks.partitions();
+        stage > 0
+            && !graph.rekeyed_stages.contains(&stage)
+            && !(shares_partitions && shuffles.any(|it| self.routes_by_partition(graph, it.group)))
+    }
+
+    fn placement_checksum(&self, lanes: &Lanes) -> u32 {
+        let (graph, mut facts) = (lanes.graph(), Vec::new());
+        let partitions = |inlet: usize| self.partitions_of(&graph.inlets[inlet].stream);
+        put(&mut facts, &self.job.plan.release.shape.get(Release::FORWARDING));
+        graph.forwards.iter().for_each(|it| put(&mut facts, &partitions(it.inlet)));
+        partition_hash(&facts)
+    }
+}
+
 impl Task {
     /// The shard on which its last marker was saved.
     pub fn home(&self) -> ShardId {
         let last = Some(self.markers.last_saved()).filter(|it| it.stamp > Stamp::ZERO);
-        last.map_or(self.changelog().anchor(), |it| it.shard)
+        last.map_or(self.markers.tag().anchor(), |it| it.shard)
     }
 
     /// Whether it has heard that the marker which a question names is saved.
@@ -102,7 +188,9 @@ impl Task {
     pub fn answer(&mut self, now: Duration, open: &mut OpenQuestion) -> Poll<TaskAnswer> {
         if now >= open.deadline || self.handover.is_paused() || self.is_moving_state() {
             return Poll::Ready(TaskAnswer::NotNow);
-        } else if !(self.has_reached(&open.question) && self.is_confirmed()) {
+        } else if !(self.has_reached(&open.question)
+            && self.hold_tracker.is_confirmed(&self.markers))
+        {
             return Poll::Pending;
         }
         let TaskQuestion { subject, key, .. } = &open.question;
@@ -112,37 +200,20 @@ impl Task {
         };
         if open.unsaved.is_none() {
             let key = String::from_utf8_lossy(key);
-            let answerer = match self.answerer_of(name, &key) {
+            let answerer = match answerer_of(name, &key, &self.planned, &self.lanes) {
                 Ok(answerer) => answerer,
                 Err(answer) => return Poll::Ready(answer),
             };
             let json = std::task::ready!((answerer.answer)(&key));
-            open.unsaved = Some((self.commit_promptly(now), json));
-        }
-        match open.unsaved.take_if(|it| self.markers.committed_to() >= it.0) {
-            Some((_, json)) => Poll::Ready(self.found(json)),
-            None => Poll::Pending,
-        }
-    }
-
-    fn found(&self, json: Option<String>) -> TaskAnswer {
-        if let Some(bytes) = json.as_ref().map(String::len).filter(|&it| it > MAX_ANSWER_BYTES) {
-            let most = MAX_ANSWER_BYTES >> 20;
-            return TaskAnswer::Failed(format!(
-                "the value has {bytes} bytes as JSON, and a lookup gives at most {most} MiB"
+            open.unsaved = Some((
+                commit_promptly(now, &self.changelog, &self.markers, &mut self.commit_policy),
+                json,
             ));
         }
-        let found = |json| LookupResult::Found { json, position: self.markers.last_saved() };
-        TaskAnswer::Final(json.map_or(LookupResult::NoEntry, found))
-    }
-
-    /// Has its changes committed without delay. Gives the place up to which commits must be saved for that.
-    fn commit_promptly(&mut self, now: Duration) -> u64 {
-        let has_changes = self.changelog.pending_bytes() > 0;
-        if has_changes {
-            self.cadence.hurry(now);
+        match open.unsaved.take_if(|it| self.markers.committed_to() >= it.0) {
+            Some((_, json)) => Poll::Ready(found(json, &self.markers)),
+            None => Poll::Pending,
         }
-        self.markers.end() + u64::from(has_changes)
     }
 
     fn read_table(&mut self, now: Duration, name: &str, key: &[u8]) -> Poll<TaskAnswer> {
@@ -162,17 +233,19 @@ impl Task {
             if let Some(value) = std::task::ready!(part.get(key)) {
                 let mut json = Vec::new();
                 return Poll::Ready(match table.values.take_as_json(&mut &value[..], &mut json) {
-                    Ok(()) => self.found(Some(String::from_utf8(json).expect("JSON is UTF-8"))),
+                    Ok(()) => {
+                        found(Some(String::from_utf8(json).expect("JSON is UTF-8")), &self.markers)
+                    }
                     Err(misfit) => TaskAnswer::Failed(misfit.to_string()),
                 });
             }
         }
-        let stage = &self.wiring.layout.stages[table.stage];
+        let stage = &self.planned.layout.stages[table.stage];
         Poll::Ready(
             match table.hasher.as_ref().map(|it| stage.first_task + stage.task_for(it(key))) {
-                Some(owner) if owner == self.id.index => self.found(None),
+                Some(owner) if owner == self.planned.id.index => found(None, &self.markers),
                 Some(owner) => TaskAnswer::Elsewhere(owner),
-                None => TaskAnswer::NotHere(self.placement_checksum()),
+                None => TaskAnswer::NotHere(self.planned.placement_checksum(&self.lanes)),
             },
         )
     }
@@ -180,65 +253,18 @@ impl Task {
     fn open_table(&mut self, now: Duration, name: &str) -> Option<AskedTable> {
         let stores = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
         let stores = Vec::from_iter(stores.filter(|it| it.name == name && it.committed.is_some()));
-        let (stage, shape) = (stores.first()?.stage, &self.wiring.job.plan.release.shape);
+        let (stage, shape) = (stores.first()?.stage, &self.planned.job.plan.release.shape);
         let hasher = match &stores[0].division {
-            Division::ByKey(hasher) if self.is_placed_by_hash(stage) => Some(hasher.clone()),
+            Division::ByKey(hasher) if self.planned.is_placed_by_hash(stage, &self.lanes) => {
+                Some(hasher.clone())
+            }
             _ => None,
         };
         let values = Shape::of_subject(shape, &values_of(&escaped(name)));
         let parts = Vec::from_iter(stores.iter().filter_map(|it| it.committed.clone()));
         parts.iter().for_each(|part| part.keep_undo_log(true));
-        let readable_from = self.commit_promptly(now);
+        let readable_from =
+            commit_promptly(now, &self.changelog, &self.markers, &mut self.commit_policy);
         Some(AskedTable { parts, stage, values, hasher, readable_from, asked_at: now })
-    }
-
-    /// Whether each key of a stage is in the task that its hash leads to.
-    fn is_placed_by_hash(&self, stage: usize) -> bool {
-        let (graph, tasks) = (self.graph(), &self.wiring.layout.stages[stage]);
-        let mut shuffles = graph.shuffles.iter().filter(|it| it.to == stage);
-        let shares_partitions = tasks.tasks > tasks.partitions();
-        stage > 0
-            && !graph.rekeyed_stages.contains(&stage)
-            && !(shares_partitions
-                && shuffles.any(|it| self.wiring.routes_by_partition(graph, it.group)))
-    }
-
-    fn placement_checksum(&self) -> u32 {
-        let (graph, mut facts) = (self.graph(), Vec::new());
-        let partitions = |inlet: usize| self.wiring.partitions_of(&graph.inlets[inlet].stream);
-        put(&mut facts, &self.wiring.job.plan.release.shape.get(Release::FORWARDING));
-        graph.forwards.iter().for_each(|it| put(&mut facts, &partitions(it.inlet)));
-        partition_hash(&facts)
-    }
-
-    /// The process that has a key, or what to say if it is not in this task.
-    fn answerer_of(&self, name: &str, key: &str) -> Result<&Answerer, TaskAnswer> {
-        let (graph, job) = (self.graph(), &self.wiring.job.plan.name);
-        let Some(at) = graph.answerers.iter().position(|it| it.name == name) else {
-            return Err(TaskAnswer::Unknown(format!("job {job} has nothing to say of {name}")));
-        };
-        let Answerer { stage, owner, spell, .. } = &graph.answerers[at];
-        let text = spell(key).map_err(|it| TaskAnswer::Final(LookupResult::OtherKeyForm(it)))?;
-        let tasks = &self.wiring.layout.stages[*stage];
-        let (number, partition) = match *owner {
-            KeyOwner::Partition(partitioner, inlet) => {
-                let partitions = self.wiring.partitions_of(&graph.inlets[inlet].stream);
-                let partition = partitioner.partition(&text, partitions);
-                (tasks.owners[partition as usize], Some(partition))
-            }
-            KeyOwner::ByShuffle if self.is_placed_by_hash(*stage) => {
-                (tasks.task_for(partition_hash(&text)), None)
-            }
-            KeyOwner::ByShuffle => {
-                let why = format!("job {job} cannot tell which of its tasks has a key of {name}");
-                return Err(TaskAnswer::Unknown(why));
-            }
-        };
-        if tasks.first_task + number != self.id.index {
-            return Err(TaskAnswer::Elsewhere(tasks.first_task + number));
-        }
-        let mut lanes = self.lanes.iter().filter(|lane| lane.stage == *stage);
-        let lane = lanes.find(|lane| partition.is_none_or(|it| lane.writable[0] == it));
-        Ok(&lane.expect("a task has a lane for each of its partitions").graph.answerers[at])
     }
 }

@@ -11,6 +11,7 @@ use tagline_log::phases::Phase;
 use tagline_metadata::{InputReport, Latencies, TaskReport};
 
 use super::Task;
+use crate::task::lazy_restore::on_demand_bytes;
 
 /// About what a lane takes without any state: its graph, and its share of buffers.
 const LANE_BYTES: usize = 256 << 10;
@@ -73,8 +74,11 @@ impl Task {
         (report.records, report.markers, report.latencies) = (records, markers, latencies);
         report.is_committing = !self.markers.is_saved_to(self.markers.end());
         report.state_bytes = self.changelog.live_bytes();
-        report.on_demand_bytes =
-            if self.graph().cluster_format.has(22) { self.on_demand_bytes() } else { 0 };
+        report.on_demand_bytes = if self.lanes.graph().cluster_format.has(22) {
+            on_demand_bytes(&self.changelog)
+        } else {
+            0
+        };
         report.reach = super::room::reach(&self.lanes, &self.changelog, self.markers.end());
         report.memory_bytes = self.memory_bytes();
         let readers = self.lanes.iter().filter(|lane| lane.stage == 0);

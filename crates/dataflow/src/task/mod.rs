@@ -21,6 +21,7 @@ mod holds;
 mod inherited_positions;
 mod inline_watermarks;
 mod inputs;
+mod lanes;
 mod lazy_restore;
 mod log_time;
 mod lookahead;
@@ -29,6 +30,7 @@ mod marker;
 mod meter;
 mod offset_reader;
 mod operator_chain;
+mod plan;
 mod positions;
 mod ranks;
 mod returned_rejects;
@@ -67,13 +69,15 @@ use archives::UnsavedPages;
 use clock_jump::ClockJumpCheck;
 use commit::CommitPolicy;
 use forwarding::Forwarding;
-use handover::Handover;
+use handover::{Handover, resume_source_watermarks};
 use holds::HoldTracker;
 use inputs::{Input, Inputs};
+use lanes::Lanes;
 use lookups::AskedTables;
 use marker::Markers;
 use meter::Meter;
 use operator_chain::OperatorChain;
+use plan::TaskPlan;
 use positions::Positions;
 use sorter::Sorter;
 use watermark_catch_up::CatchUp;
@@ -94,20 +98,17 @@ pub use urgency::Urgency;
 
 /// One stage of a job, for some of its partitions or keys. It takes slices and makes markers.
 pub struct Task {
-    id: TaskId,
-    wiring: Rc<PlannedJob>,
-    lanes: Vec<OperatorChain>,
-    /// If it sends serial shuffles, the only lane of the first stage that may have something due. At first any may.
-    reading_lane: Option<usize>,
+    planned: TaskPlan,
+    lanes: Lanes,
     step: OperatorContext,
     inputs: Inputs,
     aging: Aging,
-    announcers: Vec<WatermarkSender>,
-    gatherers: BTreeMap<usize, WatermarkMerger>,
+    watermark_senders: Vec<WatermarkSender>,
+    watermark_mergers: BTreeMap<usize, WatermarkMerger>,
     /// One for each output whose readers it tells its watermark.
-    readers: Vec<AnnouncementSender>,
+    announcement_senders: Vec<AnnouncementSender>,
     /// What the jobs that write its inputs have told it.
-    writers: AnnouncementReceiver,
+    announcement_receiver: AnnouncementReceiver,
     /// The watermark of each shuffle whose events bring watermarks of their own, and of each partition as far as
     /// its own records do not show it.
     received: Table<usize, Time>,
@@ -117,10 +118,10 @@ pub struct Task {
     changelog: Changelog,
     markers: Markers,
     pages: UnsavedPages,
-    cadence: CommitPolicy,
-    pinning: HoldTracker,
+    commit_policy: CommitPolicy,
+    hold_tracker: HoldTracker,
     catch_up: CatchUp,
-    probation: ClockJumpCheck,
+    clock_jump_check: ClockJumpCheck,
     meter: Meter,
     asked_tables: AskedTables,
     /// See [`Task::outputs`].
@@ -139,25 +140,25 @@ impl Task {
     /// A task with no state yet.
     pub fn new(
         definition: &Definition,
-        wiring: Rc<PlannedJob>,
+        planned: Rc<PlannedJob>,
         index: u32,
     ) -> Result<Self, TaskError> {
-        let binding = wiring.bind(definition)?;
-        let (stages, number) = wiring.locate(index);
-        let partitions = wiring.layout.stages[stages.start].partitions_of(number);
-        let stage = &wiring.layout.stages[stages.start];
+        let binding = planned.bind(definition)?;
+        let (stages, number) = planned.locate(index);
+        let partitions = planned.layout.stages[stages.start].partitions_of(number);
+        let stage = &planned.layout.stages[stages.start];
         let stage_lanes = if stages.start == 0 { stage.partitions() } else { stage.tasks } as usize;
         let mut lanes = Vec::new();
         for stage in stages {
             for writable in partitions.chunks(if stage == 0 { 1 } else { partitions.len() }) {
-                lanes.push(OperatorChain::new(definition, &wiring, (stage, number), writable)?);
+                lanes.push(OperatorChain::new(definition, &planned, (stage, number), writable)?);
             }
         }
 
         let mut inputs = Inputs::new();
         for (lane, OperatorChain { graph, stage, writable, .. }) in lanes.iter().enumerate() {
             for (inlet, it) in graph.inlets.iter().enumerate().filter(|_| *stage == 0) {
-                match wiring.job.tag(&it.stream, writable[0]) {
+                match planned.job.tag(&it.stream, writable[0]) {
                     Some(tag) => inputs.add(tag, it.feed, Input::Source { lane, inlet }),
                     None => {
                         it.frontier.iter().chain([&it.clock]).for_each(|it| it.raise(Time::MAX))
@@ -165,23 +166,23 @@ impl Task {
                 }
             }
         }
-        let (mut announcers, mut gatherers) = (Vec::new(), BTreeMap::new());
+        let (mut watermark_senders, mut watermark_mergers) = (Vec::new(), BTreeMap::new());
         let mut wait = Duration::ZERO;
         for (shuffle, it) in lanes[0].graph.shuffles.iter().enumerate() {
-            let (tag, grain) = (wiring.watermarks(shuffle, it.to), it.received.grain());
-            let revived = revived_senders(&wiring, binding, &lanes[0].graph, it);
+            let (tag, grain) = (planned.watermarks(shuffle, it.to), it.received.grain());
+            let revived = revived_senders(&planned, binding, &lanes[0].graph, it);
             if let Some(lane) = lanes.iter().position(|lane| lane.stage == it.to) {
-                let events = wiring.events(shuffle, it.to, number);
+                let events = planned.events(shuffle, it.to, number);
                 if lanes[0].graph.carrier(shuffle) == shuffle {
                     inputs.add(events, it.feed, Input::Events { lane, shuffle });
                 }
                 if grain.is_some() {
                     inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
-                    let senders = wiring.layout.stages[it.from].tasks;
+                    let senders = planned.layout.stages[it.from].tasks;
                     let OperatorChain { graph, sorters, .. } = &lanes[lane];
                     let sorted = sorters.iter().find_map(|it| it.announced(shuffle));
                     let clock = sorted.unwrap_or(&graph.shuffles[shuffle].received);
-                    gatherers.insert(
+                    watermark_mergers.insert(
                         shuffle,
                         WatermarkMerger::new(senders, revived.clone(), clock.clone()),
                     );
@@ -198,26 +199,28 @@ impl Task {
                     revived.get(&number).copied().unwrap_or(0),
                 );
                 let [senders, receivers] =
-                    [it.from, it.to].map(|at| wiring.layout.stages[at].tasks);
-                announcers.push(match it.received.is_awaited() || it.received.wants_order() {
-                    true => announcer,
-                    false => announcer.unawaited(senders, receivers),
-                });
+                    [it.from, it.to].map(|at| planned.layout.stages[at].tasks);
+                watermark_senders.push(
+                    match it.received.is_awaited() || it.received.wants_order() {
+                        true => announcer,
+                        false => announcer.unawaited(senders, receivers),
+                    },
+                );
                 wait = wait.max(stagger(number, senders, receivers));
             }
         }
 
-        let forwarding = Forwarding::new(&wiring, number, &lanes, &mut inputs);
-        let aging = Aging::new(&wiring, binding, &lanes, number, &mut inputs);
+        let forwarding = Forwarding::new(&planned, number, &lanes, &mut inputs);
+        let aging = Aging::new(&planned, binding, &lanes, number, &mut inputs);
 
         let takes_rejects = index == 0 && lanes[0].graph.returned_rejects.is_some();
-        if let Some(tag) = wiring.job.returned_rejects().filter(|_| takes_rejects) {
+        if let Some(tag) = planned.job.returned_rejects().filter(|_| takes_rejects) {
             inputs.add(tag, InputGroup::ReturnedRejects(()), Input::ReturnedRejects);
         }
         separate_feeds(&mut inputs, binding, &lanes[0].graph);
-        let positions = Positions::new(&wiring, &lanes, &inputs, (number, forwarding.is_some()));
+        let positions = Positions::new(&planned, &lanes, &inputs, (number, forwarding.is_some()));
 
-        let receivers = ShuffleStores { binding, lanes: &lanes, mergers: &gatherers };
+        let receivers = ShuffleStores { binding, lanes: &lanes, mergers: &watermark_mergers };
         let own = [inputs.store()].into_iter().chain(receivers.first_mergers());
         let states = Vec::from_iter(lanes.iter().map(|lane| (lane.stage, &lane.graph.stores[..])));
         let [jobs, added] = binding.stores(&states, |shuffle| receivers.of(shuffle));
@@ -226,26 +229,28 @@ impl Task {
         // `TablePlaces` arrives at the same numbers without the job's code.
         let stores =
             own.chain(jobs).chain([inputs.backlogs.store(), received.store()]).chain(sorted);
-        let pinning = HoldTracker::default();
-        let stores = stores.chain([pinning.saved_trims.store()]).chain(aging.stores());
+        let hold_tracker = HoldTracker::default();
+        let stores = stores.chain([hold_tracker.saved_trims.store()]).chain(aging.stores());
         let changelog =
             Changelog::new(stores.chain(forwarding.iter().map(Forwarding::store)).collect(), added);
-        let handover = Handover::new(*definition, &wiring.job);
-        let writers = AnnouncementReceiver::new(&wiring, &lanes, &inputs);
+        let handover = Handover::new(*definition, &planned.job);
+        let announcement_receiver = AnnouncementReceiver::new(&planned, &lanes, &inputs);
         let changelog = changelog.with_handover_store(handover.store());
-        let changelog =
-            annexes::with_annexes(changelog, &lanes, [received.store(), writers.store()]);
-        let streams = &wiring.job.plan.streams;
+        let changelog = annexes::with_annexes(
+            changelog,
+            &lanes,
+            [received.store(), announcement_receiver.store()],
+        );
+        let streams = &planned.job.plan.streams;
         let place = |output: &Output| {
             streams.iter().position(|it| it.name == output.stream).ok_or(DecodeError)
         };
         let sinks = lanes[0].graph.outputs.iter().map(place).collect::<Result<_, _>>()?;
-        let serial_announcers = InlineWatermarkSender::all(&wiring, &lanes);
-        let outbox = Outbox::new(wiring.clone(), sinks);
-        let tasks = &wiring.job.plan.tasks;
+        let serial_announcers = InlineWatermarkSender::all(&planned, &lanes);
+        let outbox = Outbox::new(planned.clone(), sinks);
+        let tasks = &planned.job.plan.tasks;
         let neighbours = tasks.iter().filter(|it| it.home == tasks[index as usize].home).count();
         Ok(Self {
-            id: TaskId { job: wiring.job.id, index },
             step: OperatorContext {
                 time: Time::MIN,
                 origin: None,
@@ -267,44 +272,43 @@ impl Task {
                 pages: VecDeque::new(),
                 outbox,
             },
-            markers: Markers::sharing_shard(wiring.changelog(index), neighbours),
-            cadence: CommitPolicy::new(lanes[0].graph.marker_interval),
+            markers: Markers::sharing_shard(planned.changelog(index), neighbours),
+            commit_policy: CommitPolicy::new(lanes[0].graph.marker_interval),
             pages: UnsavedPages::default(),
             catch_up: CatchUp::default(),
-            probation: ClockJumpCheck::default(),
+            clock_jump_check: ClockJumpCheck::default(),
             meter: Meter::default(),
             asked_tables: AskedTables::default(),
             outputs: 0,
             suspect: None,
-            reading_lane: None,
             restored_slices: 0,
             restored_bytes: 0,
             indexing_due: None,
             last_replayed: Position::default(),
-            readers: AnnouncementSender::all(&wiring, &lanes, number),
-            writers,
-            wiring,
-            lanes,
+            announcement_senders: AnnouncementSender::all(&planned, &lanes, number),
+            announcement_receiver,
+            planned: TaskPlan::new(planned, index),
+            lanes: Lanes::new(lanes),
             inputs,
             aging,
-            announcers,
-            gatherers,
+            watermark_senders,
+            watermark_mergers,
             received,
             forwarding,
             positions,
             handover,
             changelog,
-            pinning,
+            hold_tracker,
         })
     }
 
     /// Its name in the catalog.
     pub fn id(&self) -> TaskId {
-        self.id
+        self.planned.id
     }
 
-    pub(crate) fn wiring(&self) -> &Rc<PlannedJob> {
-        &self.wiring
+    pub(crate) fn planned(&self) -> &Rc<PlannedJob> {
+        &self.planned
     }
 
     /// The position of the last marker that it has replayed.
@@ -339,13 +343,13 @@ impl Task {
 
     /// Ends the replay. `suspect` is the record at which the last instance failed, if any.
     pub fn resume(&mut self, instance: u64, suspect: Option<Origin>) -> Result<(), TaskError> {
-        self.note_inherited_blocks();
+        self.handover.note_inherited_blocks(&self.changelog);
         self.markers.resume(instance, &self.changelog)?;
         self.changelog.resume();
         self.inputs.consumed = self.markers.progress().consumed;
-        self.inherit_trims();
+        self.hold_tracker.inherit_trims(&self.lanes, &self.changelog, &mut self.markers);
         self.suspect = suspect;
-        self.cadence.is_opening = instance == 1;
+        self.commit_policy.is_opening = instance == 1;
         if self.resume_handover()? {
             self.start();
         }
@@ -355,15 +359,15 @@ impl Task {
     /// Sets its clocks, and whatever else follows from what its stores have.
     fn start(&mut self) {
         self.indexing_due = Some(Duration::ZERO);
-        archives::assign_tags(&self.wiring, self.id.index, &self.lanes);
-        self.gatherers.values_mut().for_each(|gatherer| gatherer.resume(&mut self.step));
-        for lane in &mut self.lanes {
+        archives::assign_tags(&self.planned, self.planned.id.index, &self.lanes);
+        self.watermark_mergers.values_mut().for_each(|merger| merger.resume(&mut self.step));
+        for lane in self.lanes.iter_mut() {
             lane.sorters.iter_mut().for_each(Sorter::resume);
             for (number, shuffle) in lane.graph.shuffles.iter().enumerate() {
                 self.received.get(&number).inspect(|to| shuffle.received.raise(**to));
             }
         }
-        self.resume_source_watermarks();
+        resume_source_watermarks(&self.lanes, &self.inputs, &mut self.received);
         self.inputs.reached.for_each(|(tag, _), reached| {
             if let (Some(watermark), (_, Input::Source { lane, inlet })) =
                 (reached.watermark, self.inputs.roles[&tag])
@@ -373,13 +377,13 @@ impl Task {
                 inlet.uncapped.raise(reached.uncapped.unwrap_or(watermark));
             }
         });
-        self.inherit_from_merged_feeds();
+        self.inputs.inherit_from_merged_feeds(&self.lanes);
         self.resume_aging();
-        self.readers.iter_mut().for_each(|it| it.resume(&self.lanes));
-        if self.writers.has_heard() {
-            self.readers.iter_mut().for_each(AnnouncementSender::start_relaying);
+        self.announcement_senders.iter_mut().for_each(|it| it.resume(&self.lanes));
+        if self.announcement_receiver.has_heard() {
+            self.announcement_senders.iter_mut().for_each(AnnouncementSender::start_relaying);
         }
-        self.resume_idleness();
+        self.lanes.resume_idleness();
         self.step.read_to = self.step.read_to.max(position_of(self.last_replayed.stamp));
         self.forwarding.iter_mut().for_each(|it| it.resume(&mut self.lanes, &mut self.step));
     }
@@ -393,20 +397,20 @@ impl Task {
     pub fn subscription(&self, feed: InputGroup) -> (Vec<Tag>, Cursor) {
         let mut tags = self.inputs.tags(feed);
         if self.inputs.partitions().any(|(_, its_feed)| its_feed == feed) {
-            tags.push(self.wiring.job.ticks());
+            tags.push(self.planned.job.ticks());
         }
-        tags.extend(self.writers.starts(feed).map(|(tag, _)| tag));
+        tags.extend(self.announcement_receiver.starts(feed).map(|(tag, _)| tag));
         (tags, self.inputs.cursor(feed))
     }
 
     /// Those of its tags that have announcements. Each goes on after a stamp of its own, and not from the cursor.
     pub fn announcement_starts(&self, feed: InputGroup) -> impl Iterator<Item = (Tag, Stamp)> {
-        self.writers.starts(feed)
+        self.announcement_receiver.starts(feed)
     }
 
     /// Takes note of [which streams jobs write](tagline_metadata::AssignedTasks::job_outputs). It needs a turn after this.
     pub fn note_job_outputs(&mut self, outputs: &BTreeMap<u32, bool>) {
-        if self.writers.note_job_outputs(outputs) {
+        if self.announcement_receiver.note_job_outputs(outputs) {
             self.inputs.rewind();
         }
     }
@@ -449,34 +453,23 @@ impl Task {
 
     /// The tags that it shuffles to.
     pub fn destinations(&self) -> Vec<Tag> {
-        let watermarks = self.announcers.iter().map(|announcer| announcer.tag);
+        let watermarks = self.watermark_senders.iter().map(|announcer| announcer.tag);
         let positions = self.positions.iter().flat_map(Positions::destinations);
         let positions = positions.filter(|tag| self.aging.destinations().all(|it| it != *tag));
         let progress = watermarks.chain(self.aging.destinations()).chain(positions);
-        self.event_destinations().chain(progress).collect()
-    }
-
-    /// Those of them that get its events.
-    fn event_destinations(&self) -> impl Iterator<Item = Tag> {
-        let (stages, _) = self.wiring.locate(self.id.index);
-        let graph = &self.lanes[0].graph;
-        let shuffles = graph.shuffles.iter().enumerate().filter(|&(at, _)| graph.carrier(at) == at);
-        shuffles.filter(move |(_, it)| stages.contains(&it.from)).flat_map(move |(shuffle, it)| {
-            let tasks = 0..self.wiring.layout.stages[it.to].tasks;
-            tasks.map(move |task| self.wiring.events(shuffle, it.to, task))
-        })
+        self.planned.event_destinations(&self.lanes).chain(progress).collect()
     }
 
     /// On how many shards the plan puts the tasks of earlier stages.
     pub fn upstream_shards(&self) -> usize {
-        let (_, number) = self.wiring.locate(self.id.index);
-        self.wiring.shards_of(0..self.id.index - number)
+        let (_, number) = self.planned.place();
+        self.planned.shards_of(0..self.planned.id.index - number)
     }
 
     /// Whether it is the first task of its stage that the plan puts on its shard.
     pub fn is_pioneer(&self) -> bool {
-        let ((_, number), index) = (self.wiring.locate(self.id.index), self.id.index);
-        let home = |index| self.wiring.changelog(index).anchor();
+        let ((_, number), index) = (self.planned.place(), self.planned.id.index);
+        let home = |index| self.planned.changelog(index).anchor();
         (index - number..index).all(|other| home(other) != home(index))
     }
 
@@ -496,7 +489,9 @@ impl Task {
 
     /// The same without the tags of watermarks, which are not records to be behind with.
     pub fn record_offsets(&self) -> impl Iterator<Item = ((Tag, ShardId), u64)> {
-        let counts = |tag| self.inputs.roles[&tag].1.has_records() && !self.is_old(tag);
+        let counts = |tag| {
+            self.inputs.roles[&tag].1.has_records() && !self.handover.is_old(tag, &self.planned)
+        };
         self.offsets()
             .into_iter()
             .filter(move |&((tag, _), _)| counts(tag) && !self.handover.is_paused())

@@ -21,7 +21,9 @@ use crate::graph::blocked_events::{Action, BlockedEvent};
 use crate::graph::shuffle::ShuffleMode;
 use crate::graph::{Due, Graph, NamedStore, OperatorContext};
 use crate::plan::PlannedJob;
+use crate::task::lanes::Lanes;
 use crate::watermark::Watermark;
+use tagline_state::Table;
 
 /// The fuel that one timer, one row of a window or one sorted event takes.
 const DUE_FUEL: usize = 2;
@@ -55,26 +57,26 @@ impl OperatorChain {
     /// A lane of the task that has this `number` in its stage.
     pub fn new(
         definition: &Definition,
-        wiring: &PlannedJob,
+        planned: &PlannedJob,
         (stage, number): (usize, u32),
         writable: &[u32],
     ) -> Result<Self, TaskError> {
-        let mut graph = definition.build(&wiring.job.plan.release.params)?;
+        let mut graph = definition.build(&planned.job.plan.release.params)?;
         graph.operators.retain(|&(its_stage, _)| its_stage == stage);
         graph.stores.retain(|it| it.stage == stage);
         graph.archives.retain(|it| it.0 == stage);
         graph.key_warmer.tables.borrow_mut().retain(|it| it.0 == stage);
-        wiring.bind(definition)?.apply(&graph);
+        planned.bind(definition)?.apply(&graph);
         let (sender, mut sorters) = (if stage == 0 { writable[0] } else { number }, Vec::new());
         for (at, shuffle) in graph.shuffles.iter().enumerate() {
             let (members, carrier) = (graph.members(shuffle.group), graph.carrier(at));
             let carried =
                 Vec::from_iter(members.iter().filter(|&&it| graph.carrier(it) == carrier));
-            let is_alone = wiring.has_lone_sender(&graph, at);
+            let is_alone = planned.has_lone_sender(&graph, at);
             if is_alone {
                 shuffle.received.note_lone_sender();
             }
-            let is_sorted = wiring.sorts(&graph, at);
+            let is_sorted = planned.sorts(&graph, at);
             let is_timed = is_sorted || is_alone;
             let clocks = carried.iter().map(|&&it| (it, graph.shuffles[it].sent.clone()));
             let is_sent = |it: usize| is_timed && graph.shuffles[it].received.grain().is_some();
@@ -93,8 +95,8 @@ impl OperatorChain {
                 sender: is_sorted.then_some(sender),
                 watermarks: clocks.filter(|&(it, _)| is_sent(it)).collect(),
                 stamps: Watermark::least(stamped.map(|it| it.1).collect()),
-                modulus: match wiring.routes_by_partition(&graph, shuffle.group) {
-                    true => wiring.layout.stages[shuffle.to].partitions(),
+                modulus: match planned.routes_by_partition(&graph, shuffle.group) {
+                    true => planned.layout.stages[shuffle.to].partitions(),
                     false => u32::MAX,
                 },
             });
@@ -161,7 +163,7 @@ impl OperatorChain {
     pub fn receive(
         &mut self,
         step: &mut OperatorContext,
-        gatherers: &mut BTreeMap<usize, WatermarkMerger>,
+        watermark_mergers: &mut BTreeMap<usize, WatermarkMerger>,
         (carrier, mut slice): (usize, &[u8]),
         skip: u64,
         mut admit: impl FnMut(u64) -> Option<Origin>,
@@ -193,7 +195,7 @@ impl OperatorChain {
             for &(shuffle, to) in &rises {
                 // A sorter takes events at once even while others are deferred, so it takes rises at once too.
                 sorter.iter().filter_map(|it| it.announced(shuffle)).for_each(|it| it.raise(to));
-                gatherers.get_mut(&shuffle).ok_or(DecodeError)?.note(step, 0, to);
+                watermark_mergers.get_mut(&shuffle).ok_or(DecodeError)?.note(step, 0, to);
             }
             if !rises.is_empty() {
                 taken += 1;
@@ -324,6 +326,21 @@ fn settle_while(
     None
 }
 
+/// Has the next commit keep the watermarks that came with shuffled events.
+pub(super) fn keep_received_clocks(lanes: &Lanes, received: &mut Table<usize, Time>) {
+    for lane in lanes.iter() {
+        for (number, it) in lane.graph.shuffles.iter().enumerate() {
+            let is_timed = it.link.get().is_some_and(|link| !link.watermarks.is_empty());
+            if it.to == lane.stage
+                && is_timed
+                && it.received.get() > received.get(&number).map_or(Time::MIN, |it| *it)
+            {
+                received.insert(&number, it.received.get());
+            }
+        }
+    }
+}
+
 impl Task {
     /// Does what was deferred, in order, as far as the state for it has come.
     pub(super) fn run_deferred(&mut self) {
@@ -367,20 +384,5 @@ impl Task {
         (step.origin, step.age) = (None, latest_age);
         step.deferred.drain(..).rev().for_each(|it| rest.push_front(it));
         step.deferred = rest;
-    }
-
-    /// Has the next commit keep the watermarks that came with shuffled events.
-    pub(super) fn keep_received_clocks(&mut self) {
-        for lane in &self.lanes {
-            for (number, it) in lane.graph.shuffles.iter().enumerate() {
-                let is_timed = it.link.get().is_some_and(|link| !link.watermarks.is_empty());
-                if it.to == lane.stage
-                    && is_timed
-                    && it.received.get() > self.received.get(&number).map_or(Time::MIN, |it| *it)
-                {
-                    self.received.insert(&number, it.received.get());
-                }
-            }
-        }
     }
 }

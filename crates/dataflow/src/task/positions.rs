@@ -94,26 +94,27 @@ pub(super) struct Positions {
 impl Positions {
     /// Gives nothing for a task that has no part in this. `forwards` says whether it takes forwarded events.
     pub fn new(
-        wiring: &PlannedJob,
+        planned: &PlannedJob,
         lanes: &[OperatorChain],
         inputs: &Inputs,
         (number, forwards): (u32, bool),
     ) -> Option<Self> {
-        let (graph, stages) = (&lanes[0].graph, &wiring.layout.stages);
+        let (graph, stages) = (&lanes[0].graph, &planned.layout.stages);
         if graph.positioned_shuffles.is_empty() || lanes[0].stage > 1 {
             return None;
         }
         let tasks = stages[0].tasks;
         // A task without partitions makes no events, and reads no ticks.
         let unheard = Vec::from_iter((0..tasks).map(|index| {
-            let mut own = wiring.job.partitions(TaskId { job: wiring.job.id, index }, Access::Read);
+            let mut own =
+                planned.job.partitions(TaskId { job: planned.job.id, index }, Access::Read);
             if own.next().is_some() { 0 } else { Time::MAX }
         }));
-        let ages = Vec::from_iter(graph.positioned_shuffles.iter().map(|&it| wiring.ages(it, 1)));
-        let reports = Vec::from_iter(forwards.then(|| wiring.progress_reports()));
+        let ages = Vec::from_iter(graph.positioned_shuffles.iter().map(|&it| planned.ages(it, 1)));
+        let reports = Vec::from_iter(forwards.then(|| planned.progress_reports()));
         let heard = ages.iter().chain(&reports).filter(|it| inputs.roles.contains_key(it));
         let summed = if forwards && number == 0 { 0..tasks } else { 0..0 };
-        let summaries = summed.map(|it| wiring.progress_summaries(it)).collect();
+        let summaries = summed.map(|it| planned.progress_summaries(it)).collect();
         Some(Self {
             number,
             read: inputs.partitions().map(|(_, feed)| (feed, 0)).collect(),
@@ -185,7 +186,7 @@ impl Task {
         else {
             return Ok(None);
         };
-        let (heard, is_old) = (take(&mut rest)?, self.is_old(slice.tag));
+        let (heard, is_old) = (take(&mut rest)?, self.handover.is_old(slice.tag, &self.planned));
         if let Some(positions) = self.positions.as_mut().filter(|_| !is_old) {
             positions.receive(input, slice.tag, heard)?;
         }

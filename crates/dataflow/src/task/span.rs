@@ -11,10 +11,32 @@ use super::inputs::Input;
 use super::{Task, TaskError};
 use crate::graph::InputGroup;
 use crate::plan::history::SchemaHistory;
+use crate::task::inputs::Inputs;
+use crate::task::lanes::Lanes;
 
 /// A quiet partition may have moved unnoticed. So any shard's tick ends it too, if that is late enough to
 /// allow for the difference between their clocks.
 const CLOCK_TOLERANCE_MS: u64 = 60_000;
+
+impl Lanes {
+    pub(super) fn end_quiet_partitions(&mut self, feed: InputGroup, tick: &Slice, inputs: &Inputs) {
+        let (span, logged_ms) = (self[0].graph.span, tick.mark.logged_ms);
+        if !span.has_ended_by(logged_ms) {
+            return;
+        }
+        let ends_all = span.has_ended_by(logged_ms.saturating_sub(CLOCK_TOLERANCE_MS));
+        for (&tag, &(its_feed, input)) in &inputs.roles {
+            let home = || inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
+            if let Input::Source { lane, inlet } = input
+                && its_feed == feed
+                && (ends_all || home() == tick.shard)
+            {
+                self[lane].graph.inlets[inlet].clock.raise(Time::MAX);
+                self[lane].wake = Some(Duration::ZERO);
+            }
+        }
+    }
+}
 
 impl Task {
     /// Fails if it is about to start a partition that no longer has all of the replay's period. An input that an
@@ -25,29 +47,11 @@ impl Task {
             && let graph = &self.lanes[lane].graph
             && self.reached_offset(tag).is_none()
             && graph.span.shortfall(partition).is_some()
-            && !SchemaHistory::of(&self.wiring.job)?
+            && !SchemaHistory::of(&self.planned.job)?
                 .is_some_and(|it| it.added_inputs.contains_key(&graph.inlets[inlet].stream))
         {
             return Err(TaskError::PeriodGone(self.name_of(tag)));
         }
         Ok(())
-    }
-
-    pub(super) fn end_quiet_partitions(&mut self, feed: InputGroup, tick: &Slice) {
-        let (span, logged_ms) = (self.lanes[0].graph.span, tick.mark.logged_ms);
-        if !span.has_ended_by(logged_ms) {
-            return;
-        }
-        let ends_all = span.has_ended_by(logged_ms.saturating_sub(CLOCK_TOLERANCE_MS));
-        for (&tag, &(its_feed, input)) in &self.inputs.roles {
-            let home = || self.inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
-            if let Input::Source { lane, inlet } = input
-                && its_feed == feed
-                && (ends_all || home() == tick.shard)
-            {
-                self.lanes[lane].graph.inlets[inlet].clock.raise(Time::MAX);
-                self.lanes[lane].wake = Some(Duration::ZERO);
-            }
-        }
     }
 }

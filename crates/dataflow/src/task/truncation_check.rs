@@ -162,7 +162,7 @@ impl Task {
 
     /// The fault of finding that `shard` lacks what the task has had of an input or its changelog.
     pub fn diverged(&self, tag: Tag, shard: ShardId) -> TaskError {
-        let is_changelog = tag == self.changelog();
+        let is_changelog = tag == self.markers.tag();
         let name = if is_changelog { "its changelog".into() } else { self.name_of(tag) };
         TaskError::Diverged { name, shard }
     }

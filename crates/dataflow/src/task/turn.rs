@@ -12,6 +12,7 @@ use super::operator_chain::settle;
 use super::sources::SourceSlice;
 use super::{Origin, Task, TaskError};
 use crate::graph::{InputGroup, position_of};
+use crate::task::operator_chain::keep_received_clocks;
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
 const TURN_FUEL: usize = 512;
@@ -48,11 +49,11 @@ impl Task {
                 else {
                     break;
                 };
-                if self.has_ended_for(&slice) {
+                if self.handover.has_ended_for(&slice, &self.inputs) {
                     continue;
                 }
                 self.step.schemas.enter(feed);
-                if self.is_on_probation(feed, &slice, unpacker)? {
+                if self.waits_for_clocks(feed, &slice, unpacker)? {
                     if self.step.awaits_schema() {
                         self.inputs.queues.entry(feed).or_default().push_front(slice);
                     }
@@ -67,12 +68,18 @@ impl Task {
                     self.inputs.queues.entry(feed).or_default().push_front(slice);
                 }
             }
-            self.raise_frontiers(feed, position);
+            self.lanes.raise_frontiers(
+                feed,
+                position,
+                &self.inputs,
+                &self.handover,
+                &mut self.step,
+            );
             self.positions.iter_mut().for_each(|it| it.note_read(feed, position));
         }
         self.step.origin = None;
         self.outputs += self.step.outbox.items() - earlier_items;
-        self.end_probations();
+        self.clock_jump_check.end_overdue_waits(&self.inputs, &self.step);
         // If the events have filled a marker with state, it goes out before timers add to it.
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         // Event time gets more fuel than the events took, so it catches up with what they set.
@@ -99,12 +106,12 @@ impl Task {
             lane.end_turn(step);
             (lane.wake, step.may_have_due) = (step.wake.take(), true);
         }
-        self.cadence.is_forced |= is_closing;
+        self.commit_policy.is_forced |= is_closing;
         self.advance_forwarding();
-        self.follow_senders();
+        self.aging.follow_senders(&mut self.lanes, &mut self.commit_policy, &self.step);
         self.advance_positions();
-        self.keep_received_clocks();
-        self.announcers.iter_mut().for_each(|it| it.read_clock(now));
+        keep_received_clocks(&self.lanes, &mut self.received);
+        self.watermark_senders.iter_mut().for_each(|it| it.read_clock(now));
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         Ok(())
     }
@@ -123,14 +130,14 @@ impl Task {
             (false, true) => Some(Duration::ZERO),
             (false, false) => {
                 let wakes = self.lanes.iter().filter_map(|lane| lane.wake);
-                wakes.chain(self.probation.deadline()).chain(self.indexing_due).min()
+                wakes.chain(self.clock_jump_check.deadline()).chain(self.indexing_due).min()
             }
         }
     }
 
     /// Whether markers have to go out before it does any more.
     pub(super) fn is_blocked(&self) -> bool {
-        self.step.outbox.is_full() || self.markers.has_queued() || self.cadence.is_forced
+        self.step.outbox.is_full() || self.markers.has_queued() || self.commit_policy.is_forced
     }
 
     /// Processes the part of a slice that is new, or a start of that. Gives how many events that was,
@@ -172,12 +179,12 @@ impl Task {
         if start >= mark.end_offset() {
             if is_source && here.is_some_and(|it| it.stamp == mark.stamp) {
                 self.inputs.finished.insert((tag, shard), mark.stamp);
-                self.pinning.prepare_again();
+                self.hold_tracker.prepare_again();
             }
             return Ok((0, true));
         } else if start < mark.offset {
             return Err(TaskError::Lost(tag));
-        } else if is_source && !self.settle_other_lanes(input.lane()) {
+        } else if is_source && !self.lanes.settle_other_lanes(input.lane(), &mut self.step) {
             return Ok((0, false));
         }
         let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);
@@ -188,7 +195,7 @@ impl Task {
         if let Some(suspect) = self.suspect.take_if(is_here).filter(|it| it.offset >= start)
             && (suspect.offset > start || self.changelog.pending_bytes() > 0)
         {
-            (end, self.cadence.is_forced) = (suspect.offset, true);
+            (end, self.commit_policy.is_forced) = (suspect.offset, true);
         }
 
         if is_source {
@@ -196,8 +203,8 @@ impl Task {
         }
         let after_position = self.take_position(input, slice)?;
         let slice = after_position.as_ref().unwrap_or(slice);
-        let is_for_handover = self.is_for_handover(input, slice);
-        let first_wanted = self.start_in(tag, input).offset;
+        let is_for_handover = self.handover.is_for_handover(input, slice, &self.planned);
+        let first_wanted = self.lanes.start_in(tag, input).offset;
         let lane = &mut self.lanes[input.lane()];
         lane.wake = Some(Duration::ZERO);
         let step = &mut self.step;
@@ -234,8 +241,8 @@ impl Task {
                     // All that comes before a suspect record must be committed before that is touched.
                     upcoming: self.inputs.queues.get(&feed).filter(|_| self.suspect.is_none()),
                     birth: self.aging.birth(),
-                    is_disproved: self.probation.is_disproved(slice),
-                    is_believed: self.probation.is_believed(slice),
+                    is_disproved: self.clock_jump_check.is_disproved(slice),
+                    is_believed: self.clock_jump_check.is_believed(slice),
                 };
                 offset = lane.read(step, source, start..end, unpacker)?;
                 let inlet = &lane.graph.inlets[inlet];
@@ -246,14 +253,14 @@ impl Task {
                 let origin = |taken| Origin::new(tag, shard, start + taken);
                 let admit = |taken| (start + taken < end).then(|| origin(taken));
                 let (items, skip) = ((shuffle, &slice.data[..]), start - mark.offset);
-                offset += lane.receive(step, &mut self.gatherers, items, skip, admit)?;
+                offset += lane.receive(step, &mut self.watermark_mergers, items, skip, admit)?;
             }
             Input::Watermarks { .. } if self.aging.hears(tag) => {
-                self.cadence.is_forced |= self.aging.receive(slice, input.lane(), lane)?;
+                self.commit_policy.is_forced |= self.aging.receive(slice, input.lane(), lane)?;
                 offset += 1;
             }
             Input::Watermarks { shuffle, .. } => {
-                self.gatherers
+                self.watermark_mergers
                     .get_mut(&shuffle)
                     .expect("made together")
                     .receive(step, &slice.data)?;
@@ -271,13 +278,13 @@ impl Task {
         settle(&self.lanes[input.lane()].graph, step);
         step.fuel = fuel.saturating_sub(allowance - step.fuel);
         if matches!(input, Input::Forwarded(_)) {
-            self.note_forwarded_age();
+            self.aging.note_forwarded_age(&self.lanes, &mut self.commit_policy);
         }
         if offset == start && start < end {
             return Ok((0, false));
         }
         self.meter.note_slice();
-        if input.has_records() && !self.is_old(tag) {
+        if input.has_records() && !self.handover.is_old(tag, &self.planned) {
             self.meter.note_records(offset - start);
             self.inputs.consumed +=
                 self.inputs.count(tag, reached.map_or(0, |it| it.offset)..offset);

@@ -128,15 +128,15 @@ impl Urgency {
 impl Task {
     /// A judge of the task's slices.
     pub fn urgency(&self) -> Urgency {
-        let (job, sources) = (&self.wiring.job, &self.lanes[0].graph.inlets);
+        let (job, sources) = (&self.planned.job, &self.lanes[0].graph.inlets);
         // If no stream is urgent, the job's output waits for the normal ones.
         let has_urgent = sources.iter().any(|it| it.priority() == Priority::Urgent);
         let streams = sources
             .iter()
             .filter(|it| has_urgent || it.priority() == Priority::Bulk)
             .filter_map(|it| Some((job.tag(&it.stream, 0)?.space(), it.priority())));
-        let (_, number) = self.wiring.locate(self.id.index);
-        let lets_panes_wait = (self.id.index - number) as usize > TURN_SLICES;
+        let (_, number) = self.planned.place();
+        let lets_panes_wait = (self.planned.id.index - number) as usize > TURN_SLICES;
         Urgency {
             lets_panes_wait,
             ..Urgency::new(streams.collect(), job.forwarded(number), self.outputs())

@@ -32,7 +32,7 @@ impl Rehearsal {
     }
 
     fn log_tick(&mut self, by: Duration, notice: Option<ShortageNotice>) {
-        let tag = self.wiring.job.ticks();
+        let tag = self.planned.job.ticks();
         let last = self.log.get(&tag).and_then(|tail| tail.slices.back());
         let reading = last.map(|tick| take::<Reading>(&mut &tick.data[..]).expect("it is a tick"));
         let before_ms = reading.map_or(0, |it| it.passed_ms);
@@ -47,7 +47,7 @@ impl Rehearsal {
 
     /// Logs the ticks by which each stage learns how far the job's tables have been read, as a cluster does every second.
     pub(super) fn tick_for_tables(&mut self) {
-        for _ in 0..if self.reads_tables() { self.wiring.layout.stages.len() } else { 0 } {
+        for _ in 0..if self.reads_tables() { self.planned.layout.stages.len() } else { 0 } {
             self.pass_age(Duration::ZERO);
             while self.step() {}
         }

@@ -20,7 +20,7 @@ impl Rehearsal {
         table: &str,
         key: &str,
     ) -> Result<Option<T>, InspectError> {
-        let mut replica = TableReplica::new(&self.wiring.job, table)?;
+        let mut replica = TableReplica::new(&self.planned.job, table)?;
         for changelog in replica.changelogs().iter().filter_map(|tag| self.log.get(tag)) {
             changelog.slices.iter().try_for_each(|slice| replica.apply(slice))?;
         }
@@ -31,7 +31,7 @@ impl Rehearsal {
         let owner = replica.owner(&key);
         let mut tasks = owner.map_or(0..replica.changelogs().len(), |task| task..task + 1);
         // Closed tasks' children may be waiting for the controller. A node would wait with them.
-        let gathers = self.wiring.job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
+        let gathers = self.planned.job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
         let is_awaited = |task| gathers && !replica.has_reached(task, Stamp::ZERO);
         if tasks.any(|task| replica.is_moving_state(task) || is_awaited(task)) {
             return Err(InspectError::Rescaling);
@@ -65,7 +65,7 @@ impl Rehearsal {
         key: &str,
     ) -> Result<Option<T>, InspectError> {
         let (mut search, mut step) =
-            Search::new(Rc::new(Target::new(&self.wiring.job, subject)?), key);
+            Search::new(Rc::new(Target::new(&self.planned.job, subject)?), key);
         let mut unasked = Vec::new();
         loop {
             match step {

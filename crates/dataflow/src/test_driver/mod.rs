@@ -81,7 +81,7 @@ pub struct Rehearsal {
     /// That of the job which it has replaced last.
     replaced: Option<Definition>,
     catalog: Catalog,
-    wiring: Rc<PlannedJob>,
+    planned: Rc<PlannedJob>,
     tasks: Vec<Reader>,
     log: BTreeMap<Tag, Tail>,
     stamp: Stamp,
@@ -198,7 +198,7 @@ impl Rehearsal {
             previous: None,
             replaced: None,
             catalog,
-            wiring: Rc::new(PlannedJob::new(job.clone()).expect("the layout was just written")),
+            planned: Rc::new(PlannedJob::new(job.clone()).expect("the layout was just written")),
             tasks: Vec::new(),
             log: BTreeMap::new(),
             stamp: Stamp::ZERO,
@@ -393,19 +393,20 @@ impl Rehearsal {
 
     /// Loses all that the tasks have not committed, and restores them from their changelogs.
     pub fn crash(&mut self) {
-        let outgoing = self.wiring.ancestry.iter().map(|ancestry| &ancestry.old);
+        let outgoing = self.planned.ancestry.iter().map(|ancestry| &ancestry.old);
         let all = outgoing
-            .chain([&self.wiring])
+            .chain([&self.planned])
             .flat_map(|it| it.job.tasks().map(move |task| (it, task.0)));
-        let tasks = all.map(|(wiring, task)| self.take_over(self.follower(wiring, task.index)?));
+        let tasks = all.map(|(planned, task)| self.take_over(self.follower(planned, task.index)?));
         self.tasks = tasks.collect::<Result<_, _>>().unwrap_or_else(|fault| panic!("{fault}"));
     }
 
     /// A new task that has replayed its changelog, as a standby has.
-    fn follower(&self, wiring: &Rc<PlannedJob>, index: u32) -> Result<Task, TaskError> {
-        let is_replaced = wiring.job.id != self.wiring.job.id && self.wiring.carryover().is_some();
+    fn follower(&self, planned: &Rc<PlannedJob>, index: u32) -> Result<Task, TaskError> {
+        let is_replaced =
+            planned.job.id != self.planned.job.id && self.planned.carryover().is_some();
         let definition = self.replaced.filter(|_| is_replaced).unwrap_or(self.definition);
-        let mut task = Task::new(&definition, wiring.clone(), index)?;
+        let mut task = Task::new(&definition, planned.clone(), index)?;
         task.attach(&self.memory);
         let changelog = self.log.get(&task.changelog()).into_iter().flat_map(|it| &it.slices);
         let last = changelog.clone().next_back();
@@ -442,7 +443,7 @@ impl Rehearsal {
     /// [crash](Rehearsal::crash) would replay.
     pub fn changelog_bytes(&self) -> usize {
         let own = self.tasks.iter().map(|reader| reader.task.changelog());
-        let tags = own.chain(self.wiring.job.lineage.changelogs.iter().copied());
+        let tags = own.chain(self.planned.job.lineage.changelogs.iter().copied());
         let tails = tags.filter_map(|tag| self.log.get(&tag));
         tails.flat_map(|tail| &tail.slices).map(|slice| slice.data.len()).sum()
     }
@@ -476,7 +477,7 @@ impl Rehearsal {
             task.load_all_state();
             supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
         }
-        ((*self.wiring.job).clone(), self.tasks.into_iter().map(|reader| reader.task).collect())
+        ((*self.planned.job).clone(), self.tasks.into_iter().map(|reader| reader.task).collect())
     }
 
     /// The first task, with all of its input offered.

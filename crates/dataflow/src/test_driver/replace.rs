@@ -11,7 +11,7 @@ impl Rehearsal {
     /// as it runs. Gives what is kept and what is dropped.
     pub fn replace(&mut self, definition: Definition) -> Result<Replacement, PlanError> {
         let mut spec = ReplacementSpec::default();
-        spec.job.params = definition.inherit(&self.wiring.job.plan.release.params, Vec::new());
+        spec.job.params = definition.inherit(&self.planned.job.plan.release.params, Vec::new());
         self.replace_with(definition, &spec)
     }
 
@@ -22,7 +22,7 @@ impl Rehearsal {
         spec: &ReplacementSpec,
     ) -> Result<Replacement, PlanError> {
         let (job, refusal) =
-            (&self.wiring.job, |it: tagline_metadata::Rejection| PlanError::Unfit(it.to_string()));
+            (&self.planned.job, |it: tagline_metadata::Rejection| PlanError::Unfit(it.to_string()));
         let replacement =
             Replacement::plan(job, &definition, spec, &[self.definition], &self.catalog)?;
         // The catalog has no workers, so there the job counts as stopped.

@@ -20,7 +20,7 @@ impl Rehearsal {
 
     /// The same for a rescale that may also change the partitioner, or the partitions of the inputs.
     pub fn rescale_with(&mut self, spec: &RescaleSpec) -> Result<Vec<String>, PlanError> {
-        let job = &self.catalog.jobs[&self.wiring.job.id];
+        let job = &self.catalog.jobs[&self.planned.job.id];
         let rescaling = self.definition.rescale(job, spec, &self.catalog)?;
         let Some(edit) = &rescaling.edit else { return Ok(rescaling.stages) };
         let changes = self.catalog.judge(edit).map_err(|it| PlanError::Unfit(it.to_string()))?;
@@ -31,15 +31,15 @@ impl Rehearsal {
     /// Makes the changes that begin a rescale, and starts the new tasks.
     pub(super) fn add_generation(&mut self, changes: &[Change]) {
         self.change_catalog(changes);
-        for index in 0..self.wiring.job.plan.tasks.len() as u32 {
-            let task = self.follower(&self.wiring, index).and_then(|task| self.take_over(task));
+        for index in 0..self.planned.job.plan.tasks.len() as u32 {
+            let task = self.follower(&self.planned, index).and_then(|task| self.take_over(task));
             self.tasks.push(task.unwrap_or_else(|fault| panic!("{fault}")));
         }
     }
 
     /// Whether some tasks from before the last [rescale](Rehearsal::rescale) are still there.
     pub fn is_rescaling(&self) -> bool {
-        self.wiring.job.lineage.rescale.is_some()
+        self.planned.job.lineage.rescale.is_some()
     }
 
     /// How many partitions one of the job's streams has now.
@@ -52,7 +52,7 @@ impl Rehearsal {
         let reports =
             self.tasks.iter().filter_map(|it| Some((it.task.id(), it.task.handover_report()?)));
         let reports = BTreeMap::from_iter(reports);
-        let changes = self.catalog.advance_rescale(&self.wiring.job, |task| reports.get(&task));
+        let changes = self.catalog.advance_rescale(&self.planned.job, |task| reports.get(&task));
         if !changes.is_empty() {
             self.change_catalog(&changes);
         }
@@ -62,9 +62,9 @@ impl Rehearsal {
     fn change_catalog(&mut self, changes: &[Change]) {
         let catalog = &mut self.catalog;
         changes.iter().for_each(|change| catalog.apply(change));
-        let job = catalog.job(&self.wiring.job.plan.name).expect("it is never removed").clone();
+        let job = catalog.job(&self.planned.job.plan.name).expect("it is never removed").clone();
         let planned = PlannedJob::new(job).expect("the layout was written here");
-        self.wiring = Rc::new(planned.with_old_code(self.replaced.as_slice()));
+        self.planned = Rc::new(planned.with_old_code(self.replaced.as_slice()));
         self.log
             .retain(|&tag, _| !catalog.is_dead_space(tag.space()) && !catalog.is_abandoned(tag));
         self.tasks.retain(|reader| catalog.jobs.contains_key(&reader.task.id().job));
@@ -173,9 +173,9 @@ mod tests {
         job.rescale(4).unwrap();
         job.run();
         assert!(!job.is_rescaling());
-        let (changelog, mut faults) = (job.wiring.changelog(3), Vec::new());
+        let (changelog, mut faults) = (job.planned.changelog(3), Vec::new());
         while job.log.get_mut(&changelog).unwrap().slices.pop_back().is_some() {
-            let reader = job.follower(&job.wiring, 3).and_then(|task| job.take_over(task));
+            let reader = job.follower(&job.planned, 3).and_then(|task| job.take_over(task));
             match reader {
                 Ok(reader) => assert_eq!(reader.task.handover_report().unwrap().step, Settled),
                 Err(fault) => faults.push(fault.to_string()),

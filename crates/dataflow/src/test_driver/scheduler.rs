@@ -79,7 +79,7 @@ impl Scheduler {
     /// Makes so many things happen.
     pub fn run(&mut self, actions: u32) {
         for _ in 0..actions {
-            if self.job.wiring.job.lineage.clock_space.is_some() && self.rng.random_ratio(1, 20) {
+            if self.job.planned.job.lineage.clock_space.is_some() && self.rng.random_ratio(1, 20) {
                 self.job.advance_rescale();
             }
             self.follow_tasks();

@@ -18,7 +18,7 @@ fn a_replay_is_refused_once_compaction_of_a_table_has_passed_its_start() {
         let params = Replay { from, ..Replay::default() }.params();
         let spec = JobSpec { partitions: Some(1), params, ..JobSpec::default() };
         let job = Rehearsal::with(Definition::new("pricing", define), &spec).unwrap();
-        let prices = compacted_through_50_ms(job.wiring.job.tag("prices", 0).unwrap());
+        let prices = compacted_through_50_ms(job.planned.job.tag("prices", 0).unwrap());
         assert_eq!(job.tasks.iter().all(|it| it.task.check_period(&prices).is_ok()), is_whole);
     }
 }

@@ -24,12 +24,12 @@ impl Rehearsal {
         definition: Definition,
         params: &[(&str, &str)],
     ) -> Result<Vec<String>, PlanError> {
-        let (job, before) = (self.wiring.job.clone(), self.definition);
+        let (job, before) = (self.planned.job.clone(), self.definition);
         let changes = params.iter().map(|&(name, value)| (name.into(), value.into())).collect();
         let params = definition.inherit(&job.plan.release.params, changes);
         let rollout = Rollout::upgrade(&job, &definition, &params, &[definition, before])?;
         self.roll_out(&rollout.edit, definition)?;
-        if self.wiring.job.revision != job.revision {
+        if self.planned.job.revision != job.revision {
             self.previous = Some(before);
         }
         Ok(rollout.changes)
@@ -37,14 +37,14 @@ impl Rehearsal {
 
     /// Undoes the last upgrade, as `tagline job rollback` does.
     pub fn roll_back(&mut self) -> Result<(), PlanError> {
-        let job = &self.wiring.job;
+        let job = &self.planned.job;
         let previous = self.previous.filter(|_| job.previous.as_ref() != Some(&job.plan.release));
         self.roll_out(&Rollout::rollback(job)?.edit, previous.unwrap_or(self.definition))
     }
 
     /// Makes an upgrade that changed what is stored final, as `tagline job finalize` does.
     pub fn finalize(&mut self) -> Result<(), PlanError> {
-        let rollout = Rollout::finalize(&self.wiring.job)?;
+        let rollout = Rollout::finalize(&self.planned.job)?;
         rollout.map_or(Ok(()), |rollout| self.roll_out(&rollout.edit, self.definition))
     }
 
@@ -58,7 +58,7 @@ impl Rehearsal {
 
     /// The catalog has no workers, so there the job counts as stopped.
     fn roll_out(&mut self, edit: &Edit, definition: Definition) -> Result<(), PlanError> {
-        let mut job = self.wiring.job.clone();
+        let mut job = self.planned.job.clone();
         for edit in [&Edit::StopJob(job.plan.name.clone()), edit] {
             for change in self.catalog.judge(edit).map_err(|it| PlanError::Unfit(it.to_string()))? {
                 self.catalog.apply(&change);
@@ -67,7 +67,7 @@ impl Rehearsal {
                 }
             }
         }
-        self.wiring = Rc::new(PlannedJob::new(job).expect("the layout has not changed"));
+        self.planned = Rc::new(PlannedJob::new(job).expect("the layout has not changed"));
         self.definition = definition;
         if !self.rolls_out_slowly {
             self.crash();
@@ -77,12 +77,12 @@ impl Rehearsal {
 
     /// Whether a task has yet to be replaced in a rollout.
     pub(super) fn is_outdated(&self, task: &Task) -> bool {
-        let (its, latest) = (&task.wiring().job, &self.wiring.job);
+        let (its, latest) = (&task.planned().job, &self.planned.job);
         its.id == latest.id && its.revision != latest.revision
     }
 
     /// What a task's next instance is made from.
     pub(super) fn next_wiring<'a>(&'a self, task: &'a Task) -> &'a Rc<PlannedJob> {
-        if self.is_outdated(task) { &self.wiring } else { task.wiring() }
+        if self.is_outdated(task) { &self.planned } else { task.planned() }
     }
 }

@@ -92,9 +92,9 @@ async fn usages(
     job: &Job,
     graph: &Graph,
 ) -> anyhow::Result<BTreeMap<NodeId, Vec<Usage>>> {
-    let wiring = PlannedJob::new(job.clone().into())?;
+    let planned = PlannedJob::new(job.clone().into())?;
     let aged = job.tasks().filter_map(|(task, _)| {
-        let (stages, _) = wiring.locate(task.index);
+        let (stages, _) = planned.locate(task.index);
         let lifetimes = graph.lifetimes.iter().filter(|(stage, _)| stages.contains(stage));
         Some((job.changelog(task.index), lifetimes.map(|&(_, ms)| ms).max()?))
     });

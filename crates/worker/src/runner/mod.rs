@@ -495,7 +495,7 @@ impl Runner {
 
     fn start(&mut self, now: Duration, link: &mut TaskSession<'_>) -> Result<(), TaskError> {
         let mut task = match self.recipe.clone() {
-            Ok((definition, wiring)) => Task::new(&definition, wiring, link.task.index)?,
+            Ok((definition, planned)) => Task::new(&definition, planned, link.task.index)?,
             Err(reason) => {
                 self.fail(now, link, reason);
                 return Ok(());

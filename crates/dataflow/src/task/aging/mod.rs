@@ -20,8 +20,12 @@ use super::inputs::{Input, Inputs};
 use super::operator_chain::OperatorChain;
 use super::{Part, Task, TaskError};
 use crate::graph::InputGroup;
+use crate::graph::OperatorContext;
 use crate::plan::PlannedJob;
 use crate::plan::binding::Binding;
+use crate::task::commit::CommitPolicy;
+use crate::task::lanes::Lanes;
+use crate::task::plan::TaskPlan;
 use first_grace::FirstGrace;
 use senders::{AgeAnnouncer, Senders};
 use ticks::Ticks;
@@ -52,22 +56,22 @@ struct Saved {
 impl Aging {
     /// For the task with this `number` in its stage. Adds the tags of its senders' ages to `inputs`.
     pub fn new(
-        wiring: &PlannedJob,
+        planned: &PlannedJob,
         binding: &Binding,
         lanes: &[OperatorChain],
         number: u32,
         inputs: &mut Inputs,
     ) -> Self {
         let (graph, mut announcers) = (&lanes[0].graph, Vec::new());
-        let mut senders = Senders::new(FirstGrace::new(wiring.job.ticks(), binding));
+        let mut senders = Senders::new(FirstGrace::new(planned.job.ticks(), binding));
         let lane_of = |stage| lanes.iter().position(|lane| lane.stage == stage);
         for (shuffle, it) in graph.shuffles.iter().enumerate() {
             // Receivers always listen, since an upgrade may reach their senders first.
             let (tag, has_watermarks) =
-                (wiring.ages(shuffle, it.to), it.received.grain().is_some());
+                (planned.ages(shuffle, it.to), it.received.grain().is_some());
             if let Some(lane) = lane_of(it.to) {
                 inputs.add(tag, it.feed, Input::Watermarks { lane, shuffle });
-                senders.add(tag, lane, wiring.layout.stages[it.from].tasks, has_watermarks);
+                senders.add(tag, lane, planned.layout.stages[it.from].tasks, has_watermarks);
             }
             let is_for_state = has_watermarks && it.to <= graph.last_aged_stage;
             let sending =
@@ -144,15 +148,15 @@ impl Aging {
             .iter_mut()
             .filter_map(|announcer| announcer.announce(&lanes[announcer.lane]))
     }
-}
 
-impl Task {
     /// Saves ages from which it can resume in place of these tasks. Nothing then seems older than it did to any.
     /// For each of them, `successions` has the pairs of an old and a new stage between which state goes.
     pub(super) fn inherit_age(
         &mut self,
         parents: &[&Task],
         successions: &[BTreeSet<(usize, usize)>],
+        planned: &TaskPlan,
+        inputs: &Inputs,
     ) {
         let (mut ages, mut all_ticks) = (BTreeMap::<usize, (Time, Time)>::new(), Vec::new());
         for (parent, successions) in parents.iter().zip(successions) {
@@ -162,7 +166,7 @@ impl Task {
                 .saved
                 .for_each(|(), it| (ticks, stages) = (it.ticks.clone(), it.stages.clone()));
             for &(old_stage, stage) in successions {
-                self.aging.senders.inherit(&parent.aging.senders, (old_stage, stage));
+                self.senders.inherit(&parent.aging.senders, (old_stage, stage));
                 let at = old_stage - parent.lanes[0].stage;
                 let (logged, settled) = Vec::as_slice(&stages).get(at).copied().unwrap_or_default();
                 let age = ages.entry(stage).or_insert((logged, settled));
@@ -170,13 +174,44 @@ impl Task {
             }
             all_ticks.push((ticks, &parent.inputs));
         }
-        let stages = self.wiring.locate(self.id.index).0;
+        let stages = planned.place().0;
         let stages = stages.map(|stage| ages.get(&stage).copied().unwrap_or_default()).collect();
-        self.aging
-            .saved
-            .insert(&(), Saved { ticks: Ticks::inherit(&self.inputs, &all_ticks), stages });
+        self.saved.insert(&(), Saved { ticks: Ticks::inherit(inputs, &all_ticks), stages });
     }
 
+    /// Has the next commit keep an age that forwarded input has raised.
+    pub(super) fn note_forwarded_age(&mut self, lanes: &Lanes, commit_policy: &mut CommitPolicy) {
+        self.is_saved &= lanes[0].age == self.committed;
+        self.announce_age_if_due(lanes, commit_policy);
+    }
+
+    /// Gives later stages the age that their senders have reached, unless earlier events still wait.
+    pub(super) fn follow_senders(
+        &mut self,
+        lanes: &mut Lanes,
+        commit_policy: &mut CommitPolicy,
+        step: &OperatorContext,
+    ) {
+        if !step.is_deferring() {
+            self.is_saved &= !self.senders.settle(lanes);
+        }
+        self.announce_age_if_due(lanes, commit_policy);
+    }
+
+    /// The task takes no more input until it has said how old that input can be.
+    fn announce_age_if_due(&self, lanes: &Lanes, commit_policy: &mut CommitPolicy) {
+        commit_policy.is_forced |= self.announcers.iter().any(|it| it.is_due(&lanes[it.lane]));
+    }
+
+    /// The stamp above which it needs ticks kept, on each shard that may have some for it.
+    pub(super) fn tick_holds(&self, inputs: &Inputs) -> impl Iterator<Item = (ShardId, Stamp)> {
+        let mut holds = Vec::new();
+        self.saved.for_each(|(), saved| holds = saved.ticks.holds(inputs));
+        holds.into_iter()
+    }
+}
+
+impl Task {
     pub(super) fn resume_aging(&mut self) {
         let Self { aging, lanes, .. } = self;
         if let Some(saved) = aging.saved.get(&()) {
@@ -195,30 +230,25 @@ impl Task {
     /// Takes the tick at the front of a feed, once all that was due before it is done. Says no if the
     /// turn was over first.
     pub(super) fn take_tick(&mut self, feed: InputGroup, tick: &Slice) -> Result<bool, TaskError> {
-        if !self.settle_first_stage() {
+        if !self.lanes.settle_first_stage(&mut self.step) {
             return Ok(false);
         }
         self.time_quiet_partitions(feed, tick)?;
         let fullness = self.aging.ticks.take(feed, tick)?;
         self.aging.tick_times.insert(feed, tick.mark.logged_ms as Time);
-        self.end_quiet_partitions(feed, tick);
-        (self.aging.is_saved, self.reading_lane) = (false, None);
+        self.lanes.end_quiet_partitions(feed, tick, &self.inputs);
+        (self.aging.is_saved, self.lanes.reading) = (false, None);
         self.show_ticks();
         // Every feed has the notice.
         let is_first_feed = || self.inputs.partitions().all(|(_, other)| feed <= other);
         if let Some(fullness) = fullness.filter(|_| is_first_feed()) {
-            self.cadence.is_wanted |= super::room::announce(fullness, &self.lanes, &mut self.step);
-            self.cadence.is_wanted |= self.changelog.compact(self.markers.end());
+            self.commit_policy.is_wanted |=
+                super::room::announce(fullness, &self.lanes, &mut self.step);
+            self.commit_policy.is_wanted |= self.changelog.compact(self.markers.end());
         }
-        self.cadence.is_wanted |=
+        self.commit_policy.is_wanted |=
             self.lanes[0].age.logged - self.aging.committed.logged >= IDLE_COMMIT_MS;
         Ok(true)
-    }
-
-    /// Has the next commit keep an age that forwarded input has raised.
-    pub(super) fn note_forwarded_age(&mut self) {
-        self.aging.is_saved &= self.lanes[0].age == self.aging.committed;
-        self.announce_age_if_due();
     }
 
     /// Gives the lanes of the first stage the age that follows from the ticks, as far as all that other
@@ -229,32 +259,11 @@ impl Task {
         self.forwarding.iter_mut().for_each(|it| age.settled = it.limit_age(age.settled));
         let read_ms = self.aging.tick_times.values().min();
         let mut settled_ms = read_ms.map(|it| it.saturating_sub(read.saturating_sub(age.settled)));
-        self.writers.hold_back(&mut age.settled, &mut settled_ms);
+        self.announcement_receiver.hold_back(&mut age.settled, &mut settled_ms);
         for lane in self.lanes.iter_mut().take_while(|lane| lane.stage == 0) {
             lane.raise_age(age);
             lane.settled_ms = settled_ms;
         }
-        self.announce_age_if_due();
-    }
-
-    /// Gives later stages the age that their senders have reached, unless earlier events still wait.
-    pub(super) fn follow_senders(&mut self) {
-        if !self.step.is_deferring() {
-            self.aging.is_saved &= !self.aging.senders.settle(&mut self.lanes);
-        }
-        self.announce_age_if_due();
-    }
-
-    /// The task takes no more input until it has said how old that input can be.
-    fn announce_age_if_due(&mut self) {
-        self.cadence.is_forced |=
-            self.aging.announcers.iter().any(|it| it.is_due(&self.lanes[it.lane]));
-    }
-
-    /// The stamp above which it needs ticks kept, on each shard that may have some for it.
-    pub(super) fn tick_holds(&self) -> impl Iterator<Item = (ShardId, Stamp)> {
-        let mut holds = Vec::new();
-        self.aging.saved.for_each(|(), saved| holds = saved.ticks.holds(&self.inputs));
-        holds.into_iter()
+        self.aging.announce_age_if_due(&self.lanes, &mut self.commit_policy);
     }
 }

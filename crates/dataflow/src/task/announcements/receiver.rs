@@ -167,14 +167,14 @@ pub(in crate::task) struct AnnouncementReceiver {
 }
 
 impl AnnouncementReceiver {
-    pub fn new(wiring: &PlannedJob, lanes: &[OperatorChain], inputs: &Inputs) -> Self {
+    pub fn new(planned: &PlannedJob, lanes: &[OperatorChain], inputs: &Inputs) -> Self {
         let graph = &lanes[0].graph;
         let relays = graph.last_announcing_stage > 0 || graph.only_relays();
         // A job with event time waits only for the writers of the inputs that have it. Billing must not for its budgets'.
         let has_event_time = graph.inlets.iter().any(|it| it.follows_writer());
         let followed = graph.inlets.iter().enumerate().filter(|it| it.1.frontier.is_none());
         let followed = followed.filter_map(|(inlet, it)| {
-            let tag = tag_of(&wiring.job, &it.stream);
+            let tag = tag_of(&planned.job, &it.stream);
             let own = inputs.partitions().find(|it| it.0.space() == tag.space());
             // If one task of a job that only relays announces, all must.
             let (_, feed) = own.or(inputs.partitions().find(|_| graph.only_relays()))?;
@@ -263,13 +263,13 @@ impl Task {
     /// Notes whether a slice of an input is announced, before its records are taken.
     #[inline]
     pub(in crate::task) fn note_input_batch(&mut self, slice: &Slice) {
-        let (receiver, space) = (&mut self.writers, slice.tag.space());
+        let (receiver, space) = (&mut self.announcement_receiver, slice.tag.space());
         let is_written = |it: &Followed| it.has_writer.is_some() && it.tag.space() == space;
         if !receiver.relays || !receiver.inputs.iter().any(is_written) {
             return;
         }
         if Batch::parse(&slice.data).is_ok_and(|it| it.is_announced()) {
-            self.readers.iter_mut().for_each(|it| it.start_relaying());
+            self.announcement_senders.iter_mut().for_each(|it| it.start_relaying());
         } else if receiver.progress(space, |it| it.holds.limit()).flatten().is_some() {
             // Whoever writes the stream now announces nothing, and so would never release them.
             let mut progress = receiver.progress(space, WriterProgress::clone).expect("it holds");
@@ -287,13 +287,21 @@ impl Task {
     ) -> Result<bool, TaskError> {
         let (space, Slice { shard, mark, .. }) = (slice.tag.space(), slice);
         let is_old = |it: &WriterProgress| it.read_to.get(shard) >= Some(&mark.stamp);
-        if self.writers.progress(space, is_old) == Some(true) {
+        if self.announcement_receiver.progress(space, is_old) == Some(true) {
             return Ok(true);
-        } else if !self.settle_first_stage() {
+        } else if !self.lanes.settle_first_stage(&mut self.step) {
             return Ok(false);
         }
         let age = self.aging.settled_by_ticks(&self.inputs);
-        let Self { writers: receiver, lanes, inputs, received, probation, step, .. } = self;
+        let Self {
+            announcement_receiver: receiver,
+            lanes,
+            inputs,
+            received,
+            clock_jump_check,
+            step,
+            ..
+        } = self;
         let &Followed { inlet, moves_watermark, .. } =
             receiver.inputs.iter().find(|it| it.tag == slice.tag).ok_or(DecodeError)?;
         let said: Announcement = format::decode(&slice.data).map_err(|_| DecodeError)?;
@@ -306,8 +314,8 @@ impl Task {
             let (timestamp, logged) = (record.timestamp_ms, mark.logged_ms as Time);
             let message = Message { key, value, headers, partition: 0, offset: 0, logged };
             let cap = WatermarkCap::new(mark, timestamp)
-                .disproved(probation.is_disproved(slice))
-                .believed(probation.is_believed(slice));
+                .disproved(clock_jump_check.is_disproved(slice))
+                .believed(clock_jump_check.is_believed(slice));
             // A heartbeat can end only its own partition.
             let watermark =
                 graph.inlets[inlet].intake.peek(step, &message, cap).filter(|&it| it < ENDED);
@@ -339,9 +347,9 @@ impl Task {
                 lanes[lane].wake = Some(Duration::ZERO);
             }
         }
-        self.reading_lane = None;
-        self.readers.iter_mut().for_each(|it| it.start_relaying());
-        if self.writers.relays {
+        self.lanes.reading = None;
+        self.announcement_senders.iter_mut().for_each(|it| it.start_relaying());
+        if self.announcement_receiver.relays {
             self.show_ticks();
         }
         Ok(true)

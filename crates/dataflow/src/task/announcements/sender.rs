@@ -110,14 +110,14 @@ pub(in crate::task) struct AnnouncementSender {
 
 impl AnnouncementSender {
     /// Those of the task that has these lanes, and this number in its stage.
-    pub fn all(wiring: &PlannedJob, lanes: &[OperatorChain], number: u32) -> Vec<Self> {
-        let (job, mut senders) = (&wiring.job, Vec::new());
+    pub fn all(planned: &PlannedJob, lanes: &[OperatorChain], number: u32) -> Vec<Self> {
+        let (job, mut senders) = (&planned.job, Vec::new());
         let later = lanes
             .iter()
             .enumerate()
             .filter(|(at, it)| it.stage > 0 || *at == 0 && it.graph.only_relays());
         for (lane, OperatorChain { graph, stage, .. }) in later {
-            let Some((sender, count)) = place_among_senders(wiring, graph, *stage, number) else {
+            let Some((sender, count)) = place_among_senders(planned, graph, *stage, number) else {
                 continue;
             };
             let streams = job.plan.streams.iter().filter_map(|it| graph.announced_sinks(&it.name));
@@ -241,10 +241,10 @@ impl AnnouncementSender {
 impl Task {
     /// Tells the readers of its outputs that they will get no more announcements, if the job that it replaces made some.
     pub(in crate::task) fn end_announcements(&mut self) {
-        let (job, stages) = (&self.wiring.job, self.wiring.locate(self.id.index).0);
-        let streams = self.wiring.carryover().into_iter().flat_map(|it| &it.unannounced);
+        let (job, stages) = (&self.planned.job, self.planned.place().0);
+        let streams = self.planned.carryover().into_iter().flat_map(|it| &it.unannounced);
         let is_own = |stream: &&String| {
-            stages.clone().any(|it| self.graph().written_by(it).any(|it| it == *stream))
+            stages.clone().any(|it| self.lanes.graph().written_by(it).any(|it| it == *stream))
         };
         let last = Announcement {
             lineage: job.ticks().space(),
@@ -272,16 +272,16 @@ impl Task {
 /// A task's number among those of its stage that announce, and their count. If a job's outputs are wider than its inputs,
 /// some tasks of its first stage read nothing, and so would never have anything to say.
 fn place_among_senders(
-    wiring: &PlannedJob,
+    planned: &PlannedJob,
     graph: &Graph,
     stage: usize,
     number: u32,
 ) -> Option<(u32, u32)> {
-    let layout = &wiring.layout.stages[stage];
+    let layout = &planned.layout.stages[stage];
     if stage > 0 {
         return Some((number, layout.tasks));
     }
-    let has_input = |at| graph.inlets.iter().any(|it| wiring.job.tag(&it.stream, at).is_some());
+    let has_input = |at| graph.inlets.iter().any(|it| planned.job.tag(&it.stream, at).is_some());
     let owners = (0..).zip(&layout.owners).take_while(|it| has_input(it.0));
     let readers = BTreeSet::from_iter(owners.map(|it| *it.1));
     Some((readers.iter().position(|&it| it == number)? as u32, readers.len() as u32))

@@ -110,14 +110,14 @@ pub(super) struct Forwarding {
 impl Forwarding {
     /// Sets the routes of a task's lanes. Gives nothing if no event can be forwarded to or from them.
     pub fn new(
-        wiring: &PlannedJob,
+        planned: &PlannedJob,
         number: u32,
         lanes: &[OperatorChain],
         inputs: &mut Inputs,
     ) -> Option<Self> {
         let lanes = &lanes[..lanes.partition_point(|lane| lane.stage == 0)];
-        lanes.iter().for_each(|lane| lane.graph.set_routes(|it| wiring.partitions_of(it)));
-        let stage = &wiring.layout.stages[0];
+        lanes.iter().for_each(|lane| lane.graph.set_routes(|it| planned.partitions_of(it)));
+        let stage = &planned.layout.stages[0];
         let forwards = &lanes.first()?.graph.forwards;
         if forwards.is_empty() || stage.partitions() == 1 {
             forwards.iter().for_each(|it| it.arrived.raise(Time::MAX));
@@ -125,10 +125,10 @@ impl Forwarding {
         }
         let mut read =
             |tag, channel| inputs.add(tag, InputGroup::Forwarded, Input::Forwarded(channel));
-        read(wiring.job.forwarded(number), Channel::Items);
-        read(wiring.progress_summaries(number), Channel::Summaries);
+        read(planned.job.forwarded(number), Channel::Items);
+        read(planned.progress_summaries(number), Channel::Summaries);
         if number == 0 {
-            read(wiring.progress_reports(), Channel::Reports);
+            read(planned.progress_reports(), Channel::Reports);
         }
         Some(Self {
             number,
@@ -136,7 +136,7 @@ impl Forwarding {
             lanes: lanes.len(),
             senders: BTreeSet::new(),
             // Only an earlier release can have left state in the wrong place.
-            phase: if wiring.job.revision > 1 { Phase::Sending } else { Phase::Running },
+            phase: if planned.job.revision > 1 { Phase::Sending } else { Phase::Running },
             age: 0,
             known: Table::new(),
             report: Announcement::default(),
@@ -218,7 +218,7 @@ impl Forwarding {
     pub fn announce(
         &mut self,
         now: Duration,
-        wiring: &PlannedJob,
+        planned: &PlannedJob,
         lanes: &[OperatorChain],
         outputs: &mut Vec<Part>,
     ) {
@@ -228,14 +228,14 @@ impl Forwarding {
         };
         let own = || Some(Progress::of(self.phase, self.age, &lanes[..self.lanes]));
         if let Some(report) = self.report.poll(now, period(0), own) {
-            outputs.push(report.to_part(wiring.progress_reports(), self.number));
+            outputs.push(report.to_part(planned.progress_reports(), self.number));
             self.known.insert(&Subject::LastReport, report.clone());
         }
         if let Some(least) =
             self.summary.poll(now, period(self.senders.len()), || least(&self.known, self.tasks))
         {
             outputs
-                .extend((0..self.tasks).map(|it| least.to_part(wiring.progress_summaries(it), 0)));
+                .extend((0..self.tasks).map(|it| least.to_part(planned.progress_summaries(it), 0)));
             self.known.insert(&Subject::LastSummary, least.clone());
         }
     }
@@ -379,13 +379,13 @@ impl Task {
     /// The tag whose slices must not overtake anything else in this feed, if there is one.
     pub fn barrier_tag(&self, feed: InputGroup) -> Option<Tag> {
         let forwarding = self.forwarding.as_ref().filter(|_| feed == InputGroup::Forwarded)?;
-        Some(self.wiring.progress_summaries(forwarding.number))
+        Some(self.planned.progress_summaries(forwarding.number))
     }
 
     /// The tags to which it may forward, if this marker is for any of them. Their readers follow every
     /// shard that has joined them, so they are not joined until they are needed.
     pub fn forwarding_destinations(&self, marker: &[Part]) -> Option<Vec<Tag>> {
-        let (tasks, job) = (0..self.forwarding.as_ref()?.tasks, &self.wiring.job);
+        let (tasks, job) = (0..self.forwarding.as_ref()?.tasks, &self.planned.job);
         let is_one = |tag: Tag| tasks.contains(&tag.index()) && tag == job.forwarded(tag.index());
         let is_needed = marker.iter().any(|part| is_one(part.tag));
         is_needed.then(|| tasks.map(|task| job.forwarded(task)).collect())
@@ -405,7 +405,7 @@ impl Task {
         // What the old tasks of a rescale have forwarded must find the state where it was, even if it has to wait for that.
         let moves =
             self.is_moving_state() && !self.awaits_old_forwards() && !self.step.is_deferring();
-        let placement = moves.then(|| self.former_placement());
+        let placement = moves.then(|| self.handover.former_placement(&self.planned, &self.lanes));
         let Some(forwarding) = &mut self.forwarding else { return };
         if let Some(placement) = placement {
             forwarding.move_state(&mut self.lanes, &mut self.step, placement);

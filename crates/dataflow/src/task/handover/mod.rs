@@ -39,7 +39,7 @@ use crate::plan::carryover::Carryover;
 use ancestors::Ancestor;
 use old_inputs::OldSenders;
 use parents::Parent;
-pub(super) use source_watermarks::raise_partition;
+pub(super) use source_watermarks::{raise_partition, resume_source_watermarks};
 
 /// The slice with which a task ends each tag that it shuffles to. Any event is longer.
 const CLOSING: &[u8] = &[0];
@@ -214,7 +214,7 @@ impl Task {
     /// Takes note of how far its job's rescale has come, and says whether the task's group has been told
     /// to change over. The task needs a turn after this.
     pub fn follow_rescale(&mut self, job: &Job) -> bool {
-        let group = job.started_group(self.id.index);
+        let group = job.started_group(self.planned.id.index);
         self.handover.hands_over_time = job.lineage.rescale.iter().any(|it| it.hands_over_time);
         self.handover.gathers_watermarks =
             job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
@@ -238,14 +238,14 @@ impl Task {
         match self.handover.phase {
             Phase::Inheriting => self.begin_inheriting()?,
             Phase::Closed => {}
-            Phase::Draining if self.wiring.ancestry.is_none() => {
+            Phase::Draining if self.planned.ancestry.is_none() => {
                 return Err(TaskError::RescaleUndone);
             }
             Phase::Draining | Phase::Settled => {
                 self.inputs.inherited = self.handover.store.read(|saved| saved.positions.clone());
                 let old_tags = self.handover.store.read(|saved| saved.old_tags.clone());
                 self.add_old_inputs(|tag| old_tags.contains(&tag));
-                self.resume_winding_down();
+                self.handover.resume_winding_down(&self.markers);
                 self.prepare_handover_report();
             }
         }
@@ -287,22 +287,31 @@ impl Task {
 
     /// Whether it takes no input for now, since further events could keep it from ever closing.
     pub(super) fn is_finishing_to_close(&self) -> bool {
-        self.handover.closes.is_some() && (self.has_work_under_way() || self.is_winding_down())
+        self.handover.closes.is_some()
+            && (self.lanes.has_work_under_way() || self.is_winding_down())
     }
 
     fn can_close(&self) -> bool {
         let Some(drains) = self.handover.closes else { return false };
         let stores = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
         let mut transient = stores.filter(|it| matches!(it.division, Division::Transient));
-        let is_last = self.lanes[0].stage + 1 == self.wiring.layout.stages.len();
+        let is_last = self.lanes[0].stage + 1 == self.planned.layout.stages.len();
         let has_entries = |store: &dyn Store| store.live_bytes() > 0 || store.pending_bytes() > 0;
         let must_wait = self.step.is_deferring()
             || self.is_moving_state()
-            || self.has_work_under_way()
+            || self.lanes.has_work_under_way()
             || transient.any(|it| has_entries(&*it.store.borrow()))
             || match self.handover.carryover {
                 Some(_) => !self.is_winding_down() || self.is_blocked(),
-                None => drains && is_last && !self.have_senders_closed(&self.wiring),
+                None => {
+                    drains
+                        && is_last
+                        && !self.handover.have_senders_closed(
+                            &self.planned,
+                            &self.lanes,
+                            &self.inputs,
+                        )
+                }
             };
         !must_wait
     }
@@ -316,9 +325,9 @@ impl Task {
         }
         self.handover.enter(Phase::Closed);
         self.changelog.arenas().for_each(|mut arena| arena.log_clocks());
-        let closings = Vec::from_iter(self.event_destinations().map(closing));
+        let closings = Vec::from_iter(self.planned.event_destinations(&self.lanes).map(closing));
         self.markers.commit(&mut self.changelog, closings, self.markers.progress());
-        tracing::debug!(task = ?self.id, "closed for a rescale");
+        tracing::debug!(task = ?self.planned.id, "closed for a rescale");
     }
 
     /// Called when all that the task has done is in markers.
@@ -328,8 +337,15 @@ impl Task {
             Phase::Settled if self.handover.store.is_rescaled => HandoverStep::Settled,
             _ => return,
         };
-        let report =
-            HandoverReport { step, changelogs: self.needed_changelogs(), watermarks: None };
+        let report = HandoverReport {
+            step,
+            changelogs: self.handover.needed_changelogs(
+                &self.planned,
+                &self.lanes,
+                &self.changelog,
+            ),
+            watermarks: None,
+        };
         let earlier = self.handover.unsaved_report.replace((self.markers.end(), report));
         if let Some((_, report)) = earlier.filter(|&(place, _)| self.markers.is_saved_to(place)) {
             self.handover.report = Some(report);
@@ -342,11 +358,17 @@ impl Task {
         if *phase == Phase::Inheriting {
             let step = if *is_ready { HandoverStep::Ready } else { HandoverStep::Copying };
             return Some(HandoverReport { step, changelogs: BTreeSet::new(), watermarks: None });
-        } else if let Some(watermarks) = self.closing_watermarks() {
+        } else if let Some(watermarks) =
+            self.handover.closing_watermarks(&self.inputs, &self.markers, &self.received)
+        {
             let (step, changelogs) = (HandoverStep::Settled, BTreeSet::new());
             return Some(HandoverReport { step, changelogs, watermarks: Some(watermarks) });
         }
         let saved = unsaved_report.as_ref().filter(|(place, _)| self.markers.is_saved_to(*place));
-        saved.map(|(_, report)| report).or(report.as_ref()).filter(|_| self.is_confirmed()).cloned()
+        saved
+            .map(|(_, report)| report)
+            .or(report.as_ref())
+            .filter(|_| self.hold_tracker.is_confirmed(&self.markers))
+            .cloned()
     }
 }

@@ -16,10 +16,15 @@ use tagline_state::{Age, Time};
 
 use super::{CLOSING, Phase};
 use crate::graph::InputGroup;
+use crate::graph::OperatorContext;
 use crate::graph::forward::{ItemHeader, ItemKind};
 use crate::plan::PlannedJob;
 use crate::task::forwarding::Channel;
+use crate::task::handover::Handover;
 use crate::task::inputs::Input;
+use crate::task::inputs::Inputs;
+use crate::task::lanes::Lanes;
+use crate::task::plan::TaskPlan;
 use crate::task::watermarks::ENDED;
 use crate::task::{Origin, Task};
 
@@ -27,13 +32,83 @@ use crate::task::{Origin, Task};
 /// will speak for themselves.
 pub(super) type OldSenders = BTreeMap<(Tag, u32), Time>;
 
+/// Takes an item from the front of a slice, and says whether it is for this task.
+fn is_next_item_own(
+    input: Input,
+    items: &mut &[u8],
+    planned: &TaskPlan,
+    lanes: &Lanes,
+    step: &OperatorContext,
+) -> Result<bool, DecodeError> {
+    let (graph, stage) = (&lanes[input.lane()].graph, lanes[input.lane()].stage);
+    let Input::Events { shuffle: carrier, .. } = input else {
+        let ItemHeader { partition, kind, .. } = take(items)?;
+        match kind {
+            ItemKind::Event(number) | ItemKind::PositionedEvent((number, _)) => {
+                (graph.forwards.get(number).ok_or(DecodeError)?.receive)(None, items)?
+            }
+            ItemKind::Entry(number) => {
+                (graph.movers.get(number).ok_or(DecodeError)?.receive)(None, items)?
+            }
+        }
+        return Ok(lanes.iter().any(|lane| lane.stage == 0 && lane.writable[0] == partition));
+    };
+    let link = graph.shuffles[carrier].link.get().expect("it was linked");
+    if !link.take_rises(items)?.is_empty() {
+        return Ok(true);
+    }
+    let (shuffle, _) = link.take_header(items, &mut Vec::new())?;
+    let hash = (graph.shuffles.get(shuffle).ok_or(DecodeError)?.hash_next)(step, items)?;
+    let (_, number) = planned.place();
+    Ok(!planned.is_regrouped(stage, stage) || planned.layout.stages[stage].task_for(hash) == number)
+}
+
+impl Handover {
+    /// Whether one of its inputs is a tag of the old generation.
+    #[inline]
+    pub(in crate::task) fn is_old(&self, tag: Tag, planned: &TaskPlan) -> bool {
+        self.phase == Phase::Draining
+            && tag.is_shared()
+            && tag.space() < planned.job.first_space
+            && Some(tag) != planned.job.returned_rejects()
+    }
+
+    /// Whether a slice is for [`Task::receive_for_handover`].
+    #[inline]
+    pub(in crate::task) fn is_for_handover(
+        &self,
+        input: Input,
+        slice: &Slice,
+        planned: &TaskPlan,
+    ) -> bool {
+        self.is_old(slice.tag, planned)
+            || matches!(input, Input::Events { .. }) && slice.data.len() == CLOSING.len()
+    }
+
+    /// Whether it has had the closing slice of every sender, in those of its tags of events that are `wiring`'s.
+    pub(super) fn have_senders_closed(
+        &self,
+        planned: &PlannedJob,
+        lanes: &Lanes,
+        inputs: &Inputs,
+    ) -> bool {
+        let mut roles =
+            inputs.roles.iter().filter(|(tag, _)| planned.job.spaces().contains(&tag.space()));
+        roles.all(|(tag, &(_, input))| {
+            let Input::Events { lane, .. } = input else { return true };
+            let senders = planned.layout.stages[lanes[lane].stage - 1].tasks;
+            self.store.read(|saved| saved.closings.get(tag) == Some(&senders))
+        })
+    }
+}
+
 impl Task {
     /// Adds those of the old generation's tags to its inputs that it has a use for and are wanted, and gives them.
     pub(super) fn add_old_inputs(&mut self, is_wanted: impl Fn(Tag) -> bool) -> BTreeSet<Tag> {
-        let (Some(ancestry), mut found) = (&self.wiring.ancestry, Vec::new()) else {
+        let (Some(ancestry), mut found) = (&self.planned.ancestry, Vec::new()) else {
             return BTreeSet::new();
         };
-        let (old, (_, number)) = (&ancestry.old, self.wiring.locate(self.id.index));
+        let (old, (_, number)) = (&ancestry.old, self.planned.place());
         let parents = |stage: usize| ancestry.parents[stage][number as usize].iter().copied();
         for (&own, &role) in &self.inputs.roles {
             let stage = self.lanes[role.1.lane()].stage;
@@ -60,22 +135,6 @@ impl Task {
         found.into_iter().map(|(tag, _)| tag).collect()
     }
 
-    /// Whether one of its inputs is a tag of the old generation.
-    #[inline]
-    pub(in crate::task) fn is_old(&self, tag: Tag) -> bool {
-        self.handover.phase == Phase::Draining
-            && tag.is_shared()
-            && tag.space() < self.wiring.job.first_space
-            && Some(tag) != self.wiring.job.returned_rejects()
-    }
-
-    /// Whether a slice is for [`Task::receive_for_handover`].
-    #[inline]
-    pub(in crate::task) fn is_for_handover(&self, input: Input, slice: &Slice) -> bool {
-        self.is_old(slice.tag)
-            || matches!(input, Input::Events { .. }) && slice.data.len() == CLOSING.len()
-    }
-
     /// Takes the items of a slice at these offsets, or as many as the turn allows. Gives how many.
     #[cold]
     pub(in crate::task) fn receive_for_handover(
@@ -90,13 +149,13 @@ impl Task {
                 *self.handover.store.table.entry(&()).closings.entry(slice.tag).or_default() += 1;
             }
             Input::Watermarks { lane, shuffle } => {
-                let (old, mut data) = (self.old_wiring(), &slice.data[..]);
+                let (old, mut data) = (self.planned.old_plan(), &slice.data[..]);
                 let is_age = slice.tag == old.ages(shuffle, self.lanes[lane].stage);
                 let sender = take(&mut data)?;
                 if is_age {
                     let lane = &mut self.lanes[lane];
                     lane.raise_age(Age { logged: take(&mut data)?, ..lane.age });
-                    self.note_forwarded_age();
+                    self.aging.note_forwarded_age(&self.lanes, &mut self.commit_policy);
                     self.aging.note_unsaved();
                 }
                 self.note_old_sender(slice.tag, shuffle, sender, take(&mut data)?)?;
@@ -104,10 +163,6 @@ impl Task {
             _ => return self.receive_own_share(input, slice, offsets),
         }
         Ok(1)
-    }
-
-    fn old_wiring(&self) -> &PlannedJob {
-        &self.wiring.ancestry.as_ref().expect("it has old inputs").old
     }
 
     /// Takes each run of items that are its own as if that were a whole slice, and passes over the rest.
@@ -120,7 +175,9 @@ impl Task {
         let (mut rest, mut runs) = (&slice.data[..], Vec::<(Range<u64>, &[u8])>::new());
         for offset in slice.mark.offset..offsets.end {
             let items = rest;
-            if self.is_next_item_own(input, &mut rest)? && offset >= offsets.start {
+            if is_next_item_own(input, &mut rest, &self.planned, &self.lanes, &self.step)?
+                && offset >= offsets.start
+            {
                 match runs.last_mut().filter(|(run, _)| run.end == offset) {
                     Some((run, _)) => run.end += 1,
                     None => runs.push((offset..offset + 1, items)),
@@ -135,7 +192,7 @@ impl Task {
                     let admit = |taken| (start + taken < end).then(|| origin(taken));
                     self.lanes[lane].receive(
                         step,
-                        &mut self.gatherers,
+                        &mut self.watermark_mergers,
                         (shuffle, items),
                         0,
                         admit,
@@ -160,35 +217,6 @@ impl Task {
         Ok(offsets.end - offsets.start)
     }
 
-    /// Takes an item from the front of a slice, and says whether it is for this task.
-    fn is_next_item_own(&self, input: Input, items: &mut &[u8]) -> Result<bool, DecodeError> {
-        let (graph, stage) = (&self.lanes[input.lane()].graph, self.lanes[input.lane()].stage);
-        let Input::Events { shuffle: carrier, .. } = input else {
-            let ItemHeader { partition, kind, .. } = take(items)?;
-            match kind {
-                ItemKind::Event(number) | ItemKind::PositionedEvent((number, _)) => {
-                    (graph.forwards.get(number).ok_or(DecodeError)?.receive)(None, items)?
-                }
-                ItemKind::Entry(number) => {
-                    (graph.movers.get(number).ok_or(DecodeError)?.receive)(None, items)?
-                }
-            }
-            return Ok(self
-                .lanes
-                .iter()
-                .any(|lane| lane.stage == 0 && lane.writable[0] == partition));
-        };
-        let link = graph.shuffles[carrier].link.get().expect("it was linked");
-        if !link.take_rises(items)?.is_empty() {
-            return Ok(true);
-        }
-        let (shuffle, _) = link.take_header(items, &mut Vec::new())?;
-        let hash = (graph.shuffles.get(shuffle).ok_or(DecodeError)?.hash_next)(&self.step, items)?;
-        let (_, number) = self.wiring.locate(self.id.index);
-        Ok(!self.is_regrouped(stage, stage)
-            || self.wiring.layout.stages[stage].task_for(hash) == number)
-    }
-
     /// Takes an old sender's watermark or settled age for a shuffle, whichever the tag has.
     fn note_old_sender(
         &mut self,
@@ -200,7 +228,7 @@ impl Task {
         let (from, to) =
             (self.lanes[0].graph.shuffles[shuffle].from, self.lanes[0].graph.shuffles[shuffle].to);
         let (ancestry, known) =
-            (self.wiring.ancestry.as_ref().ok_or(DecodeError)?, &mut self.handover.old_senders);
+            (self.planned.ancestry.as_ref().ok_or(DecodeError)?, &mut self.handover.old_senders);
         // The sender may have been revived, or its child have gained a partition. If not, that soon says the same.
         if from == 0 && time >= ENDED && tag != ancestry.old.ages(shuffle, to) {
             return Ok(());
@@ -221,8 +249,8 @@ impl Task {
             };
             let Some(&least) = least else { continue };
             match is_age {
-                true => self.aging.note_settled(self.wiring.ages(shuffle, to), child, least)?,
-                false => self.gatherers.get_mut(&shuffle).ok_or(DecodeError)?.note(
+                true => self.aging.note_settled(self.planned.ages(shuffle, to), child, least)?,
+                false => self.watermark_mergers.get_mut(&shuffle).ok_or(DecodeError)?.note(
                     &mut self.step,
                     child,
                     least,
@@ -235,14 +263,14 @@ impl Task {
     /// Takes the least that its parents had heard from each old sender.
     pub(super) fn inherit_senders(&mut self, parents: &[&Task]) {
         for shuffle in 0..self.lanes[0].graph.shuffles.len() {
-            let (old, to) = (self.old_wiring(), self.lanes[0].graph.shuffles[shuffle].to);
+            let (old, to) = (self.planned.old_plan(), self.lanes[0].graph.shuffles[shuffle].to);
             if self.lanes.iter().all(|lane| lane.stage != to) {
                 continue;
             }
             let (watermarks, ages) = (old.watermarks(shuffle, to), old.ages(shuffle, to));
             let mut least = OldSenders::new();
             for parent in parents {
-                let merger = parent.gatherers.get(&shuffle);
+                let merger = parent.watermark_mergers.get(&shuffle);
                 let heard = [
                     (watermarks, merger.map_or_else(Vec::new, |it| it.by_sender())),
                     (ages, parent.aging.settled_by_sender(ages)),
@@ -263,28 +291,23 @@ impl Task {
         }
     }
 
-    /// Whether it has had the closing slice of every sender, in those of its tags of events that are `wiring`'s.
-    pub(super) fn have_senders_closed(&self, wiring: &PlannedJob) -> bool {
-        let mut roles =
-            self.inputs.roles.iter().filter(|(tag, _)| wiring.job.spaces().contains(&tag.space()));
-        roles.all(|(tag, &(_, input))| {
-            let Input::Events { lane, .. } = input else { return true };
-            let senders = wiring.layout.stages[self.lanes[lane].stage - 1].tasks;
-            self.handover.store.read(|saved| saved.closings.get(tag) == Some(&senders))
-        })
-    }
-
     /// Whether the old generation may have forwarded it more. The first summary of the new one follows all of that.
     pub(in crate::task) fn awaits_old_forwards(&self) -> bool {
         self.barrier_tag(InputGroup::Forwarded)
             .is_some_and(|tag| self.inputs.furthest(tag).is_none())
-            && self.inputs.tags(InputGroup::Forwarded).into_iter().any(|tag| self.is_old(tag))
+            && self
+                .inputs
+                .tags(InputGroup::Forwarded)
+                .into_iter()
+                .any(|tag| self.handover.is_old(tag, &self.planned))
     }
 
     /// Whether it has had all that the old generation sent it, and has moved any state that had to be.
     pub(super) fn is_drained(&self) -> bool {
         !(self.step.is_deferring() || self.is_moving_state() || self.awaits_old_forwards())
-            && self.wiring.ancestry.iter().all(|ancestry| self.have_senders_closed(&ancestry.old))
+            && self.planned.ancestry.iter().all(|ancestry| {
+                self.handover.have_senders_closed(&ancestry.old, &self.lanes, &self.inputs)
+            })
     }
 
     /// Stops reading the old generation's tags, so that they can be deleted.

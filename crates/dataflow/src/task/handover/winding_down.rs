@@ -15,31 +15,47 @@ use super::closing;
 use crate::graph::OperatorContext;
 use crate::graph::keeping::Keeping;
 use crate::plan::carryover::{Carryover, StoreId};
+use crate::task::handover::Handover;
 use crate::task::inputs::Input;
+use crate::task::inputs::Inputs;
+use crate::task::lanes::Lanes;
+use crate::task::marker::Markers;
+use crate::task::operator_chain::keep_received_clocks;
 use crate::task::operator_chain::{OperatorChain, settle};
 use crate::task::{Task, TaskError};
 
 /// About how many waiting events one turn pushes on.
 const FUEL: usize = 4096;
 
-impl Task {
-    pub(super) fn resume_winding_down(&mut self) {
-        let ended =
-            self.handover.store.read(|saved| saved.closings.get(&self.changelog()).copied());
-        self.handover.ended_stages = ended.unwrap_or(0) as usize;
+impl Handover {
+    pub(super) fn resume_winding_down(&mut self, markers: &Markers) {
+        let ended = self.store.read(|saved| saved.closings.get(&markers.tag()).copied());
+        self.ended_stages = ended.unwrap_or(0) as usize;
     }
 
     /// The first of its stages that has not ended.
-    fn open_stage(&self) -> usize {
-        self.lanes[0].stage.max(self.handover.ended_stages)
+    fn open_stage(&self, lanes: &Lanes) -> usize {
+        lanes[0].stage.max(self.ended_stages)
     }
 
+    /// Whether a slice is for a first stage that has ended, and so for the new job.
+    #[inline]
+    pub(in crate::task) fn has_ended_for(&self, slice: &Slice, inputs: &Inputs) -> bool {
+        self.ended_stages > 0
+            && !matches!(
+                inputs.roles.get(&slice.tag),
+                Some((_, Input::Events { .. } | Input::Watermarks { .. }))
+            )
+    }
+}
+
+impl Task {
     /// Whether that stage has had all the input that it will take.
     pub(super) fn is_winding_down(&self) -> bool {
-        let stage = self.open_stage();
+        let stage = self.handover.open_stage(&self.lanes);
         let has_had_all = |(tag, &(_, input)): (_, &(_, Input))| match input {
             Input::Events { lane, .. } if self.lanes[lane].stage == stage => {
-                let senders = self.wiring.layout.stages[stage - 1].tasks;
+                let senders = self.planned.layout.stages[stage - 1].tasks;
                 self.handover.store.read(|saved| saved.closings.get(tag) >= Some(&senders))
             }
             _ => true,
@@ -49,20 +65,11 @@ impl Task {
             && self.inputs.roles.iter().all(has_had_all)
     }
 
-    /// Whether a slice is for a first stage that has ended, and so for the new job.
-    #[inline]
-    pub(in crate::task) fn has_ended_for(&self, slice: &Slice) -> bool {
-        self.handover.ended_stages > 0
-            && !matches!(
-                self.inputs.roles.get(&slice.tag),
-                Some((_, Input::Events { .. } | Input::Watermarks { .. }))
-            )
-    }
-
     /// Takes a turn's worth of steps towards the end. Says whether the task can close now.
     pub(super) fn wind_down(&mut self, now: Duration) -> Result<bool, TaskError> {
         let carryover = self.handover.carryover.clone().expect("it is being replaced");
-        let (stage, step, mut is_done) = (self.open_stage(), &mut self.step, true);
+        let (stage, step, mut is_done) =
+            (self.handover.open_stage(&self.lanes), &mut self.step, true);
         step.fuel = FUEL;
         for (index, lane) in self.lanes.iter_mut().enumerate().filter(|it| it.1.stage == stage) {
             lane.enter(index, step);
@@ -70,15 +77,15 @@ impl Task {
             lane.end_turn(step);
             lane.wake = Some(Duration::ZERO);
         }
-        self.keep_received_clocks();
+        keep_received_clocks(&self.lanes, &mut self.received);
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
         if !is_done || self.step.fuel < FUEL || !self.can_close() {
             return Ok(false);
         }
         // The next stage must close the windows that are complete, in case the new job drops them.
-        self.announcers.iter_mut().for_each(|it| it.read_clock(now));
-        if self.has_changes() || self.announcers.iter().any(|it| it.has_news()) {
-            self.cadence.allow_watermarks();
+        self.watermark_senders.iter_mut().for_each(|it| it.read_clock(now));
+        if self.has_changes() || self.watermark_senders.iter().any(|it| it.has_news()) {
+            self.commit_policy.allow_watermarks();
             self.commit(now);
         }
         let is_last = self.lanes.last().is_some_and(|it| it.stage == stage);
