@@ -32,9 +32,9 @@ pub(crate) struct AssignmentIndex {
 
 impl AssignmentIndex {
     pub fn new(saved: Catalog) -> Self {
-        let mut roll = Self::default();
-        roll.advance(saved);
-        roll
+        let mut assignment_index = Self::default();
+        assignment_index.advance(saved);
+        assignment_index
     }
 
     pub fn saved(&self) -> &Catalog {

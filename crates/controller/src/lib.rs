@@ -96,16 +96,16 @@ struct Held {
 
 /// Decides everything in the catalog, for one term of the control shard.
 pub struct Controller {
-    scribe: CatalogWriter,
-    roll: AssignmentIndex,
+    catalog_writer: CatalogWriter,
+    assignment_index: AssignmentIndex,
     liveness: Liveness,
     placer: Placer,
-    healer: ReplicaPlacer,
+    replica_placer: ReplicaPlacer,
     hangs: Hangs,
     stalls: Stalls,
     rescales: Rescales,
     spares: Spares,
-    enforcement: PolicyRollout,
+    policy_rollout: PolicyRollout,
     weights: Weights,
     sick_hosts: DegradedHosts,
     cut_workers: DisconnectedWorkers,
@@ -139,12 +139,12 @@ impl Controller {
             stalls: Stalls::default(),
             rescales: Rescales::default(),
             spares: Spares::default(),
-            enforcement: PolicyRollout::new(&catalog),
-            roll: AssignmentIndex::new(catalog.clone()),
-            scribe: CatalogWriter::new(catalog),
+            policy_rollout: PolicyRollout::new(&catalog),
+            assignment_index: AssignmentIndex::new(catalog.clone()),
+            catalog_writer: CatalogWriter::new(catalog),
             placer: Placer::default(),
             weights: Weights::default(),
-            healer: ReplicaPlacer::new(now),
+            replica_placer: ReplicaPlacer::new(now),
             sick_hosts: DegradedHosts::default(),
             cut_workers: DisconnectedWorkers::default(),
             slow_workers: SlowWorkers::default(),
@@ -164,7 +164,7 @@ impl Controller {
     /// The same for a catalog that was read from a snapshot and then so many bytes of changes.
     pub fn resume(now: Duration, catalog: Catalog, run_bytes: usize) -> Self {
         let mut controller = Self::new(now, catalog);
-        controller.scribe.inherit_run(run_bytes);
+        controller.catalog_writer.inherit_run(run_bytes);
         controller
     }
 
@@ -176,8 +176,8 @@ impl Controller {
     /// Begins a branch of the topology, unless this process has before. A restore restarts every
     /// node, so whatever follows one is on another branch than what it undid.
     pub fn branch(&mut self, process_id: u64) {
-        if !self.scribe.ahead().has_branch(process_id) {
-            self.scribe.stage([Change::Branch(process_id)]);
+        if !self.catalog_writer.ahead().has_branch(process_id) {
+            self.catalog_writer.stage([Change::Branch(process_id)]);
         }
     }
 
@@ -185,49 +185,49 @@ impl Controller {
     /// may have had later versions of the catalog, and take no lower one.
     pub fn branch_after_recovery(&mut self, branch: u64) {
         const VERSION_JUMP: u64 = 1 << 24;
-        let version = self.scribe.ahead().version + VERSION_JUMP;
-        self.scribe.stage([Change::SkipVersion(version), Change::Branch(branch)]);
+        let version = self.catalog_writer.ahead().version + VERSION_JUMP;
+        self.catalog_writer.stage([Change::SkipVersion(version), Change::Branch(branch)]);
         // A new stream in the space of a forgotten one would have its records, and a new job its state.
         const ID_JUMP: u32 = 1 << 16;
-        self.scribe.stage([Change::SkipIds(ID_JUMP)]);
-        self.scribe.start_afresh();
+        self.catalog_writer.stage([Change::SkipIds(ID_JUMP)]);
+        self.catalog_writer.start_afresh();
     }
 
     /// Drafts a snapshot, because the log has an entry that cannot be decoded. Until that is saved,
     /// no node can read a later change, and no other controller can take over.
     pub fn handle_undecodable(&mut self) {
-        self.scribe.start_afresh();
+        self.catalog_writer.start_afresh();
     }
 
     /// Takes the milestones of a `later` catalog, which the control shard has lost.
     pub fn adopt_milestones(&mut self, later: &Catalog) {
         for (&shard, &milestone) in &later.milestones {
-            if self.scribe.ahead().shards.contains_key(&shard) {
-                self.scribe.stage([Change::Milestone(shard, milestone)]);
+            if self.catalog_writer.ahead().shards.contains_key(&shard) {
+                self.catalog_writer.stage([Change::Milestone(shard, milestone)]);
             }
         }
     }
 
     /// The latest catalog that is known to be saved.
     pub fn catalog(&self) -> &Catalog {
-        self.roll.saved()
+        self.assignment_index.saved()
     }
 
     /// Whether tasks, standbys or replicas may yet be moved although nothing more happens.
     pub fn is_placing(&self) -> bool {
-        self.place_at.is_some() || !self.healer.is_content(self.scribe.ahead())
+        self.place_at.is_some() || !self.replica_placer.is_content(self.catalog_writer.ahead())
     }
 
     /// The listed nodes that are not beating.
     pub fn silent_nodes(&self) -> impl Iterator<Item = NodeId> {
         let nodes = self.catalog().nodes.keys().copied();
-        nodes.filter(|&node| !self.healer.is_alive(self.catalog(), node))
+        nodes.filter(|&node| !self.replica_placer.is_alive(self.catalog(), node))
     }
 
     /// Makes these random bytes the [decoy key](Catalog::decoy_key), unless there is one.
     pub fn offer_decoy_key(&mut self, key: [u8; 32]) {
-        if self.scribe.ahead().decoy_key.is_none() {
-            self.scribe.stage([Change::DecoyKey(key)]);
+        if self.catalog_writer.ahead().decoy_key.is_none() {
+            self.catalog_writer.stage([Change::DecoyKey(key)]);
         }
     }
 
@@ -240,20 +240,20 @@ impl Controller {
         token: u64,
         edit: &Edit,
     ) {
-        let catalog = self.scribe.ahead();
+        let catalog = self.catalog_writer.ahead();
         let is_allowed = catalog.present_account(author).is_some_and(|it| it.may_edit(edit));
         // The edit that is sent again may be the very one that changed the account.
-        if is_allowed || catalog.has_served(token) || self.scribe.is_backlogged() {
+        if is_allowed || catalog.has_served(token) || self.catalog_writer.is_backlogged() {
             return self.handle_edit(now, asker, token, edit);
         }
-        self.scribe.reply_when_saved(asker, Reply::Edited(Err(Rejection::Forbidden)));
+        self.catalog_writer.reply_when_saved(asker, Reply::Edited(Err(Rejection::Forbidden)));
     }
 
     fn judge(&self, edit: &Edit) -> Result<Vec<Change>, Rejection> {
-        let catalog = self.scribe.ahead();
+        let catalog = self.catalog_writer.ahead();
         let may_be_up = |id| !matches!(self.liveness.standing(id), liveness::WorkerState::Down(_));
         if let &Edit::Drain(id, true) = edit
-            && !self.healer.is_silent(catalog, NodeId(id))
+            && !self.replica_placer.is_silent(catalog, NodeId(id))
         {
             catalog.check_racks_without(NodeId(id))?;
         }
@@ -265,24 +265,24 @@ impl Controller {
 
     /// Makes or refuses an edit.
     pub fn handle_edit(&mut self, now: Duration, asker: Asker, token: u64, edit: &Edit) {
-        if self.scribe.is_backlogged() {
+        if self.catalog_writer.is_backlogged() {
             return self.replies.push_back((asker, Reply::NotController));
         }
-        let verdict = if self.scribe.ahead().has_served(token) {
+        let verdict = if self.catalog_writer.ahead().has_served(token) {
             Ok(())
         } else {
             let judged = self.judge(edit);
             if let Ok(changes) = &judged
-                && let Some(shard) = self.scribe.ahead().unaware_of_predecessor(changes)
+                && let Some(shard) = self.catalog_writer.ahead().unaware_of_predecessor(changes)
             {
                 return self.replies.push_back((asker, Reply::Unconfirmed(shard)));
             }
             judged.and_then(|changes| {
                 let room = if edit.is_upkeep() { ROOM_FOR_WORKERS } else { ROOM_FOR_EDITS };
-                if !self.scribe.fits(&changes, room) {
+                if !self.catalog_writer.fits(&changes, room) {
                     return Err(Rejection::Full);
                 }
-                self.scribe.stage(changes.into_iter().chain([Change::Served(token)]));
+                self.catalog_writer.stage(changes.into_iter().chain([Change::Served(token)]));
                 Ok(())
             })
         };
@@ -305,15 +305,15 @@ impl Controller {
             edit,
             Edit::Configure(_) | Edit::Drain(..) | Edit::Forget(_) | Edit::AddShard(_)
         ) {
-            self.healer.plan_again();
+            self.replica_placer.plan_again();
         }
         if let (&Edit::Forget(id), Ok(())) = (edit, &verdict) {
             self.names.retain(|_, it| it.0 != id);
             self.drop_worker(WorkerId(id));
         }
-        self.enforcement.handle_edit(now, asker, edit.subjects());
-        let version = self.scribe.ahead().version;
-        self.scribe.reply_when_saved(asker, Reply::Edited(verdict.map(|()| version)));
+        self.policy_rollout.handle_edit(now, asker, edit.subjects());
+        let version = self.catalog_writer.ahead().version;
+        self.catalog_writer.reply_when_saved(asker, Reply::Edited(verdict.map(|()| version)));
     }
 
     /// Takes a worker's beat. The reply comes when there is news or the next beat is due.
@@ -325,12 +325,12 @@ impl Controller {
             self.busy_at = now;
         }
         let mut interval = self.beat_interval(now);
-        if Spares::is_settled(beat) && self.roll.jobs_run_by(id).is_empty() {
+        if Spares::is_settled(beat) && self.assignment_index.jobs_run_by(id).is_empty() {
             interval = interval.max(self.spares.interval(now, id, self.words.len()));
         } else {
             self.spares.remove(id);
         }
-        let is_alive = |&node| self.healer.is_alive(self.scribe.ahead(), node);
+        let is_alive = |&node| self.replica_placer.is_alive(self.catalog_writer.ahead(), node);
         let misses_any = beat.missed_nodes.iter().any(is_alive);
         self.roll_call.iter_mut().for_each(|it| it.handle_worker(beat));
         let arrival = self.liveness.heard(now, id, interval);
@@ -345,9 +345,9 @@ impl Controller {
         }
         self.words.insert(id, LastHeartbeat::of(beat));
         self.hangs.handle_beat(now, id, beat);
-        self.stalls.handle_worker(now, self.scribe.ahead(), id, beat);
-        if !self.scribe.is_backlogged() {
-            self.scribe.stage(restore::catch_up(self.scribe.ahead(), beat));
+        self.stalls.handle_worker(now, self.catalog_writer.ahead(), id, beat);
+        if !self.catalog_writer.is_backlogged() {
+            self.catalog_writer.stage(restore::catch_up(self.catalog_writer.ahead(), beat));
         }
         self.answer(id, Reply::Noted);
         if beat.leaving {
@@ -368,30 +368,32 @@ impl Controller {
 
     /// Takes a log node's beat. One from another address is from a second process with that id.
     pub fn handle_node(&mut self, now: Duration, asker: Asker, beat: &NodeHeartbeat) {
-        let known = self.scribe.ahead().nodes.get(&beat.id);
+        let known = self.catalog_writer.ahead().nodes.get(&beat.id);
         let known = known.filter(|known| known.address == beat.node.address);
-        if let Some(known) = known.filter(|_| !self.scribe.is_backlogged()) {
+        if let Some(known) = known.filter(|_| !self.catalog_writer.is_backlogged()) {
             // A node that is started without a rack stays on the one that it was restored to, or last named.
             let rack =
                 if beat.node.rack.is_empty() { &known.rack } else { &beat.node.rack }.clone();
             let node = Node { disk: beat.node.disk.or(known.disk), rack, ..beat.node.clone() };
             if **known != node {
-                self.scribe.stage([Change::Node(beat.id, Arc::new(node))]);
+                self.catalog_writer.stage([Change::Node(beat.id, Arc::new(node))]);
             }
             self.stalls.handle_node(now, beat);
-            self.roll_call.iter_mut().for_each(|it| it.handle_node(self.scribe.ahead(), beat));
-            let settled = self.healer.handle_beat(self.scribe.ahead(), beat);
-            self.scribe.stage(settled);
+            self.roll_call
+                .iter_mut()
+                .for_each(|it| it.handle_node(self.catalog_writer.ahead(), beat));
+            let settled = self.replica_placer.handle_beat(self.catalog_writer.ahead(), beat);
+            self.catalog_writer.stage(settled);
             for &(shard, checked, newer) in &beat.milestones {
                 // A shard that was rolled back must not wipe out the evidence before it has seen it.
-                let catalog = self.scribe.ahead();
+                let catalog = self.catalog_writer.ahead();
                 if catalog.shards.contains_key(&shard)
                     && catalog.milestones.get(&shard) == checked.as_ref()
                 {
-                    self.scribe.stage([Change::Milestone(shard, newer)]);
+                    self.catalog_writer.stage([Change::Milestone(shard, newer)]);
                     let terms = newer.end.term.saturating_sub(checked.map_or(0, |it| it.end.term));
                     if terms >= tagline_log::recovery::TERM_JUMP / 2 {
-                        self.enforcement.handle_recovery(shard);
+                        self.policy_rollout.handle_recovery(shard);
                     }
                 }
             }
@@ -404,7 +406,7 @@ impl Controller {
 
     /// Notes that one of [`Catalog::moves`] has been made, or else refused by the log.
     pub fn handle_moved(&mut self, now: Duration, number: u64, is_made: bool) {
-        self.scribe.stage([Change::MoveEnded(number, is_made)]);
+        self.catalog_writer.stage([Change::MoveEnded(number, is_made)]);
         self.stir(now);
     }
 
@@ -420,7 +422,7 @@ impl Controller {
     pub fn handle_tick(&mut self, now: Duration) {
         self.roll_call.take_if(|it| it.is_over(now));
         if let Some(roll_call) = &self.roll_call {
-            let lost = roll_call.lost(now, self.scribe.ahead(), self.beat_interval(now));
+            let lost = roll_call.lost(now, self.catalog_writer.ahead(), self.beat_interval(now));
             lost.into_iter().for_each(|id| self.liveness.note_lost_machine(id));
         }
         if self.slow_workers.handle_tick(now) {
@@ -447,12 +449,12 @@ impl Controller {
             }
         }
         self.prompt(now);
-        self.replies.extend(self.enforcement.handle_tick(now, self.roll.saved()));
-        if self.scribe.is_backlogged() {
+        self.replies.extend(self.policy_rollout.handle_tick(now, self.assignment_index.saved()));
+        if self.catalog_writer.is_backlogged() {
             return;
         }
-        let mut hung = self.hangs.overdue(now, self.scribe.ahead());
-        if let Some(task) = self.stalls.poll_overdue(now, self.scribe.ahead()) {
+        let mut hung = self.hangs.overdue(now, self.catalog_writer.ahead());
+        if let Some(task) = self.stalls.poll_overdue(now, self.catalog_writer.ahead()) {
             hung.entry(task).or_insert(false);
         }
         if !hung.is_empty() {
@@ -463,48 +465,49 @@ impl Controller {
         }
         // Placing looks too, so that a new controller does not move tasks before it has weights.
         let is_due = self.weights.is_due(now) || self.place_at.is_some_and(|at| at <= now);
-        if is_due && self.weights.review(now, self.scribe.ahead(), &self.words) {
+        if is_due && self.weights.review(now, self.catalog_writer.ahead(), &self.words) {
             self.place_at = Some(now);
         }
         if self.place_at.is_some_and(|at| at <= now) {
             self.place(now, &hung);
         }
-        self.scribe.stage(self.hangs.forgive(now));
-        let mut steps = self.healer.handle_tick(now, self.scribe.ahead());
-        steps.extend(self.rescales.handle_tick(now, self.scribe.ahead(), &self.words));
+        self.catalog_writer.stage(self.hangs.forgive(now));
+        let mut steps = self.replica_placer.handle_tick(now, self.catalog_writer.ahead());
+        steps.extend(self.rescales.handle_tick(now, self.catalog_writer.ahead(), &self.words));
         if !steps.is_empty() {
-            self.scribe.stage(steps);
+            self.catalog_writer.stage(steps);
             self.place_at = Some(now);
         }
     }
 
     /// Notes that the oldest unsaved [`PendingEntry`] has been saved.
     pub fn handle_saved(&mut self) {
-        let (catalog, replies) = self.scribe.saved();
-        self.replies.extend(self.enforcement.handle_saved(&catalog, replies));
-        for id in self.roll.advance(catalog) {
+        let (catalog, replies) = self.catalog_writer.saved();
+        self.replies.extend(self.policy_rollout.handle_saved(&catalog, replies));
+        for id in self.assignment_index.advance(catalog) {
             self.send_news(id);
         }
     }
 
     /// The next slice to append to the catalog's tag.
     pub fn poll_draft(&mut self) -> Option<PendingEntry> {
-        self.scribe.poll_draft(self.prompted)
+        self.catalog_writer.poll_draft(self.prompted)
     }
 
     /// The next policy that a shard is to [enforce](tagline_log::Command::Enforce).
     pub fn poll_policy(&mut self) -> Option<(ShardId, CatalogPolicy)> {
-        self.enforcement.poll_policy(self.roll.saved())
+        self.policy_rollout.poll_policy(self.assignment_index.saved())
     }
 
     /// Takes what came of the last policy for `shard`.
     pub fn handle_enforced(&mut self, shard: ShardId, outcome: Result<(), Failure>) {
-        let change = self.enforcement.handle_outcome(self.scribe.ahead(), shard, outcome);
+        let change =
+            self.policy_rollout.handle_outcome(self.catalog_writer.ahead(), shard, outcome);
         if change.is_some() {
             // A new job's tasks may have been waiting for this.
             self.place_at = Some(self.stirred);
         }
-        self.scribe.stage(change);
+        self.catalog_writer.stage(change);
     }
 
     /// The next reply to send.
@@ -514,7 +517,7 @@ impl Controller {
 
     /// Whether another worker could take over a task that this one runs.
     fn has_heirs(&self, now: Duration, id: WorkerId) -> bool {
-        let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
+        let (catalog, liveness, words) = (self.catalog_writer.ahead(), &self.liveness, &self.words);
         let (hung, (sick_hosts, avoided_workers)) = (&BTreeMap::new(), Default::default());
         let scene = PlacementInputs {
             now,
@@ -526,13 +529,17 @@ impl Controller {
             avoided_workers,
             calm: false,
         };
-        let mut jobs = self.roll.jobs_run_by(id).into_iter().filter_map(|it| catalog.jobs.get(&it));
+        let mut jobs = self
+            .assignment_index
+            .jobs_run_by(id)
+            .into_iter()
+            .filter_map(|it| catalog.jobs.get(&it));
         let is_heir = |it, job| scene.can_take(it, job) && !scene.is_draining(it);
         jobs.any(|job| catalog.workers.keys().any(|&it| is_heir(it, job)))
     }
 
     fn beat_interval(&self, now: Duration) -> Duration {
-        if !self.scribe.ahead().jobs.values().any(|job| job.running) {
+        if !self.catalog_writer.ahead().jobs.values().any(|job| job.running) {
             return SLOW_BEAT;
         }
         let spaced = Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND;
@@ -563,7 +570,7 @@ impl Controller {
     fn place(&mut self, now: Duration, hung: &BTreeMap<TaskId, bool>) {
         // Evening out and building standbys are work too, which a strained cluster can do without.
         let calm = now >= self.stirred + CALM.max(4 * self.liveness.patience());
-        let (catalog, liveness, words) = (self.scribe.ahead(), &self.liveness, &self.words);
+        let (catalog, liveness, words) = (self.catalog_writer.ahead(), &self.liveness, &self.words);
         let sick_hosts = self.sick_hosts.avoided(catalog);
         let mut avoided_workers = self.cut_workers.avoided(words.keys().copied());
         avoided_workers.extend(self.slow_workers.avoided());
@@ -586,16 +593,16 @@ impl Controller {
         }
         let settled = calm && changes.is_empty() && !self.placer.is_moving();
         self.place_at = (!settled).then_some(now + PLACE_AGAIN);
-        self.scribe.stage(changes);
+        self.catalog_writer.stage(changes);
     }
 
     fn send_news(&mut self, id: WorkerId) {
         let Some(held) = self.held.get(&id) else { return };
-        let saved = self.roll.saved();
+        let saved = self.assignment_index.saved();
         let version = saved.version;
         // Until its arrival is saved, what the roll says is meant for an earlier incarnation.
         if saved.workers.get(&id).is_some_and(|it| it.incarnation == held.incarnation)
-            && let Some(duties) = self.roll.news(id, held.version, &held.jobs)
+            && let Some(duties) = self.assignment_index.news(id, held.version, &held.jobs)
         {
             // It may have been given a task, and must show at once that it is there to run it.
             if self.spares.remove(id) {

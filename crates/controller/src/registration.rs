@@ -24,7 +24,7 @@ const MAX_WORKERS: usize = 10_000;
 impl Controller {
     /// The worker's id, unless another process is beating under its name, there is no room, or it is outdated.
     pub(super) fn admit(&mut self, now: Duration, worker: &Worker) -> Option<WorkerId> {
-        let catalog = self.scribe.ahead();
+        let catalog = self.catalog_writer.ahead();
         let id = match self.names.get(&worker.name) {
             _ if (tagline_log::WIRE_VERSION..catalog.format()).contains(&worker.newest_format) => {
                 return None;
@@ -34,18 +34,18 @@ impl Controller {
             Some(&id) => id,
             None => catalog.next_worker(),
         };
-        if self.scribe.is_backlogged() {
+        if self.catalog_writer.is_backlogged() {
             return None;
         }
         let arrival = [Change::Worker(id, Arc::new(worker.clone()))];
         let is_crowded = !self.names.contains_key(&worker.name) && self.names.len() >= MAX_WORKERS;
-        if is_crowded || !self.scribe.fits(&arrival, ROOM_FOR_WORKERS) {
+        if is_crowded || !self.catalog_writer.fits(&arrival, ROOM_FOR_WORKERS) {
             // Dead workers that still have tasks stay listed, until a living one has taken those.
             let mut silent = self.silent_workers(now);
             let is_full = is_crowded && self.names.len() - silent.len() >= MAX_WORKERS;
-            silent.retain(|&it| it != id && self.roll.is_idle(it));
+            silent.retain(|&it| it != id && self.assignment_index.is_idle(it));
             silent.into_iter().take(DISPLACED_AT_ONCE).for_each(|it| self.forget(it));
-            if is_full || !self.scribe.fits(&arrival, ROOM_FOR_WORKERS) {
+            if is_full || !self.catalog_writer.fits(&arrival, ROOM_FOR_WORKERS) {
                 return None;
             }
         }
@@ -53,7 +53,7 @@ impl Controller {
         self.names.insert(worker.name.clone(), id);
         self.liveness.forget(id);
         self.slow_workers.forget(id);
-        self.scribe.stage(arrival);
+        self.catalog_writer.stage(arrival);
         Some(id)
     }
 
@@ -68,7 +68,7 @@ impl Controller {
 
     pub(super) fn forget_the_long_gone(&mut self, now: Duration) {
         let is_gone = |&id: &WorkerId| {
-            let long = |since| now >= since + FORGET_AFTER && self.roll.is_idle(id);
+            let long = |since| now >= since + FORGET_AFTER && self.assignment_index.is_idle(id);
             matches!(self.liveness.standing(id), WorkerState::Down(since) if long(since))
         };
         for id in Vec::from_iter(self.names.values().copied().filter(is_gone)) {
@@ -77,8 +77,8 @@ impl Controller {
     }
 
     fn forget(&mut self, id: WorkerId) {
-        self.names.remove(&self.scribe.ahead().workers[&id].name);
-        self.scribe.stage([Change::WorkerGone(id)]);
+        self.names.remove(&self.catalog_writer.ahead().workers[&id].name);
+        self.catalog_writer.stage([Change::WorkerGone(id)]);
         self.drop_worker(id);
     }
 
@@ -91,6 +91,6 @@ impl Controller {
         self.slow_workers.forget(id);
         self.last_beats.remove(&id).and_then(|asker| self.askers.remove(&asker));
         self.liveness.forget(id);
-        self.roll.forget(id);
+        self.assignment_index.forget(id);
     }
 }

@@ -55,7 +55,7 @@ struct State {
 
 /// What is passed from each answer on a connection to the next.
 #[derive(Default)]
-pub struct Pace {
+pub struct AnswerPace {
     next_answer: Option<Instant>,
     /// The end of the last period in which the connection was counted.
     counted_until: Option<Instant>,
@@ -65,7 +65,7 @@ pub struct Pace {
     exemption: Option<(Instant, Duration)>,
 }
 
-impl Pace {
+impl AnswerPace {
     /// Notes a request after which the producer may have more to send at once.
     pub fn note_pressing_request(&mut self) {
         self.free_answers = CLIENT_WINDOW.min(self.free_answers + 1);
@@ -102,7 +102,7 @@ impl AnswerPacer {
     /// `open_requests` includes its own.
     pub fn next_answer(
         &self,
-        pace: &mut Pace,
+        pace: &mut AnswerPace,
         feeds_job: bool,
         open_requests: usize,
     ) -> Option<Instant> {
@@ -126,7 +126,7 @@ impl State {
     fn next_answer(
         &mut self,
         now: Instant,
-        pace: &mut Pace,
+        pace: &mut AnswerPace,
         feeds_job: bool,
         read_cpu_time: impl FnOnce() -> Option<CpuTime>,
     ) -> Option<Instant> {
@@ -181,14 +181,14 @@ mod tests {
         state: State,
         now: Instant,
         cpu_time: CpuTime,
-        producers: Vec<(Pace, Instant)>,
+        producers: Vec<(AnswerPace, Instant)>,
         feeds_job: bool,
     }
 
     impl Machine {
         fn new(cores: u32, producers: usize) -> Self {
             let now = Instant::now();
-            let producers = (0..producers).map(|_| (Pace::default(), now)).collect();
+            let producers = (0..producers).map(|_| (AnswerPace::default(), now)).collect();
             let (state, cpu_time) = (State::new(cores, now), CpuTime::default());
             Self { state, now, cpu_time, producers, feeds_job: false }
         }
@@ -242,7 +242,7 @@ mod tests {
     }
 
     /// Whether each of these answers is followed by a pause, on a node that paces everybody.
-    fn pauses<const N: usize>(mut pace: Pace, open_requests: [usize; N]) -> [bool; N] {
+    fn pauses<const N: usize>(mut pace: AnswerPace, open_requests: [usize; N]) -> [bool; N] {
         let pacer = AnswerPacer::new();
         pacer.0.lock().period_end = Instant::now() + Duration::from_secs(3600);
         pacer.0.lock().interval = MAX_INTERVAL;
@@ -251,12 +251,12 @@ mod tests {
 
     #[test]
     fn a_producer_without_a_window_of_five_is_never_held() {
-        assert_eq!(pauses(Pace::default(), [1, 6, 5, 2]), [false, false, true, true]);
+        assert_eq!(pauses(AnswerPace::default(), [1, 6, 5, 2]), [false, false, true, true]);
     }
 
     #[test]
     fn each_pressing_request_waives_one_pause_and_a_backlog_waives_all() {
-        let (mut pressed, mut behind) = <(Pace, Pace)>::default();
+        let (mut pressed, mut behind) = <(AnswerPace, AnswerPace)>::default();
         (0..2).for_each(|_| pressed.note_pressing_request());
         behind.note_backlog(Instant::now());
         assert_eq!(pauses(pressed, [5; 3]), [false, false, true]);
@@ -265,7 +265,7 @@ mod tests {
 
     #[test]
     fn a_producer_is_paced_again_soon_after_a_stall_but_ever_later_if_pacing_holds_it_back() {
-        let (mut pace, mut now) = (Pace::default(), Instant::now());
+        let (mut pace, mut now) = (AnswerPace::default(), Instant::now());
         let exempt_seconds = [0, 2, 2, 600].map(|paced_seconds| {
             now += Duration::from_secs(paced_seconds);
             pace.note_backlog(now);

@@ -87,8 +87,15 @@ impl Broker {
         }
     }
 
-    pub(crate) fn offset_settler<'a>(&'a self, seat: &'a CoordinatorHandle) -> OffsetSettler<'a> {
-        OffsetSettler { transactions: &self.transactions, client: &self.host.client, seat }
+    pub(crate) fn offset_settler<'a>(
+        &'a self,
+        coordinator_handle: &'a CoordinatorHandle,
+    ) -> OffsetSettler<'a> {
+        OffsetSettler {
+            transactions: &self.transactions,
+            client: &self.host.client,
+            coordinator_handle,
+        }
     }
 
     pub(crate) fn catalog(&self) -> Catalog {

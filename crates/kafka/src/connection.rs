@@ -13,7 +13,7 @@ use tagline_log::{ConnectionPermit, RequestReader, Socket};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::time::{Instant, interval_at, sleep_until, timeout};
 
-use crate::answer_pacer::Pace;
+use crate::answer_pacer::AnswerPace;
 use crate::api::{self, ClientContext};
 use crate::broker::Broker;
 use crate::compat::CLIENT_WINDOW;
@@ -98,11 +98,11 @@ async fn start<'a>(
 /// Goes on at the place that suits a request or an answer of this size, with the socket.
 async fn take_turn(
     stream: &mut Socket,
-    seat: &mut Seat,
+    coordinator_handle: &mut Seat,
     threads: &Threads,
     bytes: usize,
 ) -> Result<(), CloseReason> {
-    if let Some(place) = seat.next_turn(bytes) {
+    if let Some(place) = coordinator_handle.next_turn(bytes) {
         stream.leave_runtime()?;
         threads.move_to(place).await;
     }
@@ -113,7 +113,7 @@ async fn take_turn(
 fn note_backlog(
     caller: &ClientContext<'_>,
     broker: &Broker,
-    pace: &mut Pace,
+    pace: &mut AnswerPace,
     open: usize,
     is_unread: bool,
 ) -> Option<Instant> {
@@ -133,14 +133,14 @@ pub async fn serve(
     broker: &Broker,
 ) -> Result<std::convert::Infallible, CloseReason> {
     let Broker { answers, answer_pacer, requests, host, .. } = broker;
-    let (mut share, mut seat) = (requests.share(), Seat::new());
+    let (mut share, mut coordinator_handle) = (requests.share(), Seat::new());
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
     let (mut bytes_in_flight, mut only_produces) = (0, true);
     // What its fetch session and its open requests take of the node's budget for them.
     let mut held_bytes = 0;
     let mut idle_check = interval_at(Instant::now() + IDLE, IDLE);
-    let (mut was_active, mut pace, mut next_answer) = (false, Pace::default(), None);
+    let (mut was_active, mut pace, mut next_answer) = (false, AnswerPace::default(), None);
     let mut backlog_check = std::pin::pin!(sleep_until(Instant::now()));
     loop {
         let open_before = in_flight.len();
@@ -156,9 +156,9 @@ pub async fn serve(
             if !inbox.has_all_of(&frame) {
                 break false;
             } else if frame.is_produce {
-                seat.note_producer(&host.threads);
+                coordinator_handle.note_producer(&host.threads);
             }
-            take_turn(&mut stream, &mut seat, &host.threads, frame.len).await?;
+            take_turn(&mut stream, &mut coordinator_handle, &host.threads, frame.len).await?;
             let request = inbox.take(&frame);
             let timer = RequestTimer::start(&request);
             caller.is_paced.store(next_answer.is_some(), Relaxed);
@@ -214,7 +214,7 @@ pub async fn serve(
                 }
                 share.set(held_bytes);
                 let mut unread = answers.hold(output.len());
-                take_turn(&mut stream, &mut seat, &host.threads, output.len()).await?;
+                take_turn(&mut stream, &mut coordinator_handle, &host.threads, output.len()).await?;
                 let written = async { stream.write_all_buf(&mut output).await.and(stream.flush().await) };
                 tokio::select! {
                     biased;

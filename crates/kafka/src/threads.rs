@@ -232,8 +232,14 @@ mod tests {
 
     #[test]
     fn a_connection_leaves_at_its_first_large_turn_and_returns_after_many_small_ones() {
-        let (mut seat, sizes) = (Seat::new(), [100, 1 << 20, 100, 1 << 20]);
-        assert_eq!(sizes.map(|bytes| seat.next_turn(bytes)), [None, Some(Place::Bulk), None, None]);
-        assert_eq!(Vec::from_iter((0..200).filter_map(|_| seat.next_turn(100))), [Place::MAIN]);
+        let (mut coordinator_handle, sizes) = (Seat::new(), [100, 1 << 20, 100, 1 << 20]);
+        assert_eq!(
+            sizes.map(|bytes| coordinator_handle.next_turn(bytes)),
+            [None, Some(Place::Bulk), None, None]
+        );
+        assert_eq!(
+            Vec::from_iter((0..200).filter_map(|_| coordinator_handle.next_turn(100))),
+            [Place::MAIN]
+        );
     }
 }

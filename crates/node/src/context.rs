@@ -64,7 +64,7 @@ pub(crate) struct Context {
     /// The latest logged time of any of this node's shards, as of the last tick.
     pub(super) latest_logged_ms: u64,
     pub(super) outputs: VecDeque<Output>,
-    pub(super) errands: FxHashMap<StoreReadId, (ShardId, ReadPurpose)>,
+    pub(super) store_reads: FxHashMap<StoreReadId, (ShardId, ReadPurpose)>,
     /// How many of the errands are each connection's queries.
     pub(super) queries: FxHashMap<ConnectionId, usize>,
     pub(super) connections: FxHashMap<ConnectionId, Connection>,
@@ -184,7 +184,7 @@ impl Context {
     pub(super) fn judge_health(&mut self) {
         let heard = self.peers.values().filter(|peer| self.ticks <= peer.heard_tick + FRESH_TICKS);
         let vitals = Vec::from_iter(heard.map(|peer| peer.vitals));
-        self.health.note_oldest_read(self.errands.keys().min().copied());
+        self.health.note_oldest_read(self.store_reads.keys().min().copied());
         let period = TICK * PERIOD_TICKS as u32;
         let busy_bytes = self.tuning.busy_bytes_per_second as f64 * period.as_secs_f64();
         self.health.load.end_period(self.store.usage().written_bytes, busy_bytes as u64);
@@ -200,12 +200,12 @@ impl Context {
             return;
         }
         let mut askers = Vec::new();
-        for (shard, errand) in self.errands.values_mut() {
-            if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = *errand
+        for (shard, read_purpose) in self.store_reads.values_mut() {
+            if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = *read_purpose
                 && !leads(*shard)
             {
                 askers.push(asker);
-                *errand = ReadPurpose::Abandoned;
+                *read_purpose = ReadPurpose::Abandoned;
             }
         }
         for asker in askers {
@@ -333,19 +333,22 @@ impl Context {
 
     /// How many reads of the store are running for backups.
     pub fn backup_reads(&self) -> usize {
-        self.errands.values().filter(|(_, errand)| matches!(errand, ReadPurpose::Backup(_))).count()
+        self.store_reads
+            .values()
+            .filter(|(_, read_purpose)| matches!(read_purpose, ReadPurpose::Backup(_)))
+            .count()
     }
 
-    pub fn await_store(&mut self, ticket: StoreReadId, shard: ShardId, errand: ReadPurpose) {
-        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = errand {
+    pub fn await_store(&mut self, ticket: StoreReadId, shard: ShardId, read_purpose: ReadPurpose) {
+        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = read_purpose {
             *self.queries.entry(asker.connection).or_default() += 1;
         }
-        self.errands.insert(ticket, (shard, errand));
+        self.store_reads.insert(ticket, (shard, read_purpose));
     }
 
     /// Whether a query may wait for the store.
     pub fn has_room_for_query(&self, asker: ClientRequest) -> bool {
-        self.errands.len() < MANY_READS
+        self.store_reads.len() < MANY_READS
             || self.queries.get(&asker.connection).is_none_or(|&count| count < FEW_QUERIES)
     }
 

@@ -154,7 +154,7 @@ impl Node {
             latest_logged_ms: 0,
             paused_ages: Default::default(),
             outputs: Default::default(),
-            errands: Default::default(),
+            store_reads: Default::default(),
             queries: Default::default(),
             connections: Default::default(),
             push_limiter: Default::default(),
@@ -413,13 +413,14 @@ impl Node {
             any = true;
             match event {
                 Event::Read { ticket, .. } | Event::Found { ticket, .. } => {
-                    if let Some((shard, errand)) = cx.errands.remove(&ticket) {
-                        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = errand {
+                    if let Some((shard, read_purpose)) = cx.store_reads.remove(&ticket) {
+                        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = read_purpose
+                        {
                             cx.end_query(asker);
                         }
                         let replica =
                             self.replicas.get_mut(&shard).expect("errands end with their replica");
-                        replica.handle_read(ticket, errand, event, cx);
+                        replica.handle_read(ticket, read_purpose, event, cx);
                     }
                 }
                 Event::WantsCheckpoint(shard) => {
@@ -487,12 +488,12 @@ impl Node {
 /// Lets go of all who wait on a replica, and has the store forget its shard.
 fn delete(shard: ShardId, replica: &mut Replica, cx: &mut Context) {
     replica.close(cx);
-    let orphans: Vec<_> = cx.errands.extract_if(|_, (of, _)| *of == shard).collect();
-    for (_, (_, errand)) in orphans {
-        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = errand {
+    let orphans: Vec<_> = cx.store_reads.extract_if(|_, (of, _)| *of == shard).collect();
+    for (_, (_, read_purpose)) in orphans {
+        if let ReadPurpose::Seek(asker, _) | ReadPurpose::Last(asker) = read_purpose {
             cx.end_query(asker);
             cx.answer(asker, Err(Refusal::NotLeader(None).into()));
-        } else if let ReadPurpose::Backup(asker) = errand {
+        } else if let ReadPurpose::Backup(asker) = read_purpose {
             replica::read::backup_reads::reply(
                 asker,
                 tagline_log::backup::BackupPart::Unavailable,

@@ -49,7 +49,7 @@ struct PendingCheckpoint {
     mark: WriteSeq,
     /// The making of its tables, between steps. Each log gets its own, which dies with that log's
     /// segments and keeps no others.
-    filings: Vec<TableCompaction>,
+    compactions: Vec<TableCompaction>,
     tables: Vec<Arc<Table>>,
     /// When its filing last wrote.
     written_at: Option<Duration>,
@@ -138,7 +138,7 @@ impl Checkpointer {
 
     /// Takes back a filing that has steps to go.
     pub fn resume_filing(&mut self, filing: Box<TableCompaction>) {
-        self.cutting.as_mut().expect("only a cut is filed").filings.push(*filing);
+        self.cutting.as_mut().expect("only a cut is filed").compactions.push(*filing);
     }
 }
 
@@ -247,14 +247,18 @@ impl Store {
         for shard in self.shards.present.values_mut() {
             for (&tag, tail) in &mut shard.tails.0 {
                 for run in tail.begin_cut() {
-                    runs.entry(run.log()).or_default().push((shard.tenancy, tag, run.clone()));
+                    runs.entry(run.log()).or_default().push((
+                        shard.shard_generation,
+                        tag,
+                        run.clone(),
+                    ));
                 }
             }
         }
-        let filings = runs.into_values().map(|runs| self.begin_table(Vec::new(), runs));
-        let (filings, mark) = (filings.collect(), self.logs.wal.written);
+        let compactions = runs.into_values().map(|runs| self.begin_table(Vec::new(), runs));
+        let (compactions, mark) = (compactions.collect(), self.logs.wal.written);
         let (tables, written_at) = Default::default();
-        self.cuts.cutting = Some(PendingCheckpoint { cut, mark, filings, tables, written_at });
+        self.cuts.cutting = Some(PendingCheckpoint { cut, mark, compactions, tables, written_at });
         let may_free_values = self.logs.has_open_values();
         self.cuts.cut_need =
             if may_free_values { CheckpointNeed::Eventually } else { CheckpointNeed::None };
@@ -284,7 +288,7 @@ impl Store {
             && cutting.mark <= self.logs.synced
             && !(is_paced && cutting.written_at == Some(self.now))
         {
-            let Some(mut filing) = cutting.filings.pop() else {
+            let Some(mut filing) = cutting.compactions.pop() else {
                 let (cut, tables) = (cutting.cut.clone(), cutting.tables.clone());
                 return Some(self.save(cut, tables));
             };
@@ -304,7 +308,11 @@ impl Store {
         for shard in self.shards.all() {
             let unfilled = shard.mended.iter().filter(|it| it.0 > cut.number).map(|it| &it.1);
             gaps.extend(
-                shard.lasting_gaps().iter().chain(unfilled).map(|&gap| (shard.tenancy, gap)),
+                shard
+                    .lasting_gaps()
+                    .iter()
+                    .chain(unfilled)
+                    .map(|&gap| (shard.shard_generation, gap)),
             );
         }
         let is_new_cut = cut.number > self.cuts.saved_cut.number;
@@ -347,7 +355,7 @@ impl Store {
             (cuts.saved_cut, cuts.saved_progress) = (cut.clone(), Some(cuts.last_cut_progress));
             cuts.witness = SyncProof::default();
             let leaving = self.shards.leaving.len();
-            self.shards.leaving.retain(|shard| cut.includes(shard.tenancy));
+            self.shards.leaving.retain(|shard| cut.includes(shard.shard_generation));
             self.shards.trims_version += u64::from(self.shards.leaving.len() < leaving);
             for shard in self.shards.all_mut() {
                 shard.tails.0.values_mut().for_each(|tail| tail.end_cut());
@@ -362,7 +370,7 @@ impl Store {
         (cuts.has_unsaved_changes, cuts.saved_at) = (false, self.now);
 
         let mut needed = manifest.files();
-        let filing = cuts.cutting.iter().flat_map(|cutting| &cutting.filings);
+        let filing = cuts.cutting.iter().flat_map(|cutting| &cutting.compactions);
         needed.extend(
             filing.chain(self.maintenance.rewrite.as_deref()).map(|rewrite| rewrite.file()),
         );

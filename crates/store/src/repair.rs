@@ -45,11 +45,12 @@ impl Store {
 
     pub(super) fn finish_import(
         &mut self,
-        (id, tenancy): (ShardId, ShardGeneration),
+        (id, shard_generation): (ShardId, ShardGeneration),
         mut slices: Vec<Slice>,
         listed: &BTreeSet<(Tag, Stamp)>,
     ) {
-        let Some(shard) = self.shards.present.get_mut(&id).filter(|it| it.tenancy == tenancy)
+        let Some(shard) =
+            self.shards.present.get_mut(&id).filter(|it| it.shard_generation == shard_generation)
         else {
             return;
         };

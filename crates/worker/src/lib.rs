@@ -53,7 +53,7 @@ use cpu::{ThreadCpu, TimeLimit};
 use log_maintenance::LogMaintenance;
 use lookup_polls::LookupPolls;
 use run_queue::{Need, RunQueue};
-use runner::{Runner, TaskFactory, recipe};
+use runner::{Runner, TaskFactory, task_factory};
 use task_session::{Owners, TaskSession};
 use timeliness::{LiveJobs, Timeliness};
 
@@ -86,7 +86,7 @@ pub struct Worker {
     building: VecDeque<TaskId>,
     built_at: Duration,
     alarms: BinaryHeap<Reverse<(Duration, TaskId)>>,
-    janitor: LogMaintenance,
+    log_maintenance: LogMaintenance,
     polls: LookupPolls,
     backpressure: Backpressure,
     live_jobs: LiveJobs,
@@ -105,7 +105,7 @@ pub struct Worker {
     /// The task whose report was polled last, while others are waiting.
     last_polled: Option<TaskId>,
     unpacker: Unpacker,
-    pulse: Arc<ProgressCounter>,
+    progress_counter: Arc<ProgressCounter>,
     cpu: Option<ThreadCpu>,
 }
 
@@ -121,7 +121,7 @@ impl Worker {
             building: VecDeque::new(),
             built_at: Duration::ZERO,
             alarms: BinaryHeap::new(),
-            janitor: LogMaintenance::default(),
+            log_maintenance: LogMaintenance::default(),
             polls: LookupPolls::default(),
             backpressure: Backpressure::default(),
             live_jobs: LiveJobs::default(),
@@ -134,16 +134,16 @@ impl Worker {
             reports: BTreeMap::new(),
             last_polled: None,
             unpacker: Unpacker::new(),
-            pulse: Arc::default(),
+            progress_counter: Arc::default(),
             cpu: None,
         }
     }
 
-    /// Has it show its progress on `pulse`, and report what its tasks take of the calling thread.
+    /// Has it show its progress on `progress_counter`, and report what its tasks take of the calling thread.
     /// That figure and the length of a round are all that it then takes from a clock.
-    pub fn on_real_thread(self, pulse: Arc<ProgressCounter>) -> Self {
-        pulse.attach_to_thread();
-        Self { pulse, cpu: Some(ThreadCpu::new()), ..self }
+    pub fn on_real_thread(self, progress_counter: Arc<ProgressCounter>) -> Self {
+        progress_counter.attach_to_thread();
+        Self { progress_counter, cpu: Some(ThreadCpu::new()), ..self }
     }
 
     /// Has its tasks keep their state within a budget. Without this they keep all of it in memory.
@@ -183,15 +183,15 @@ impl Worker {
                     .reassign(&mut TaskSession { session, owners: &mut self.owners, task }, duty),
                 None => {
                     let job = &duties.jobs[&task.job];
-                    let make = || recipe(&self.definitions, job);
-                    let recipe = recipes.entry(task.job).or_insert_with(make).clone();
+                    let make = || task_factory(&self.definitions, job);
+                    let task_factory = recipes.entry(task.job).or_insert_with(make).clone();
                     // A duty can outlive the release that it was given for. That this worker lacks
                     // the next one is no failure of that release, and must not halt its rollout.
                     let code = &job.plan.release.code;
                     let found = Definition::find(&self.definitions, &code.kind, Some(code.version));
                     let revision = found.map_or(0, |_| job.revision);
                     let runner =
-                        Runner::new(recipe, job.clone(), revision, duty, self.memory.clone());
+                        Runner::new(task_factory, job.clone(), revision, duty, self.memory.clone());
                     self.runners.insert(task, runner);
                 }
             }
@@ -233,7 +233,7 @@ impl Worker {
                 self.live_jobs.note(now, task.job);
                 self.backpressure.note(now, session, first.shard, sample);
             }
-            runner.trim_inherited(&mut self.janitor, session);
+            runner.trim_inherited(&mut self.log_maintenance, session);
             let link = &mut TaskSession { session, owners: &mut self.owners, task };
             runner.answer_questions(now, link, &mut self.polls);
             // A saved marker seldom gives a task anything to do.
@@ -251,7 +251,7 @@ impl Worker {
                 questions.into_iter().for_each(|it| self.ask(now, session, node, it));
             }
         } else if let Event::Answered { call, result } = event {
-            let ends = self.janitor.handle_answer(*call, result, session);
+            let ends = self.log_maintenance.handle_answer(*call, result, session);
             for ends in ends.chunk_by(|a, b| a.task == b.task) {
                 let task = ends[0].task;
                 let Some(runner) = self.runners.get_mut(&task) else { continue };
@@ -270,9 +270,9 @@ impl Worker {
             return self.polls.answer(node, question.id, TaskAnswer::NotNow);
         };
         let link = &mut TaskSession { session, owners: &mut self.owners, task };
-        self.pulse.note(Some(task));
+        self.progress_counter.note(Some(task));
         runner.ask(now, link, &mut self.polls, (node, question));
-        self.pulse.note(None);
+        self.progress_counter.note(None);
         self.schedule(now, task);
     }
 
@@ -327,7 +327,7 @@ impl Worker {
     fn notice_lost_connections(&mut self, session: &mut Session) {
         let lost = session.connections_lost();
         if std::mem::replace(&mut self.connections_lost, lost) != lost {
-            self.janitor.clear();
+            self.log_maintenance.clear();
             for task in Vec::from_iter(self.runners.keys().copied()) {
                 self.runners.get_mut(&task).expect("just listed").handle_lost_connection();
                 self.wake(task);
@@ -336,7 +336,7 @@ impl Worker {
         }
         let lost = session.shards_lost();
         if std::mem::replace(&mut self.shards_lost, lost) != lost {
-            self.janitor.clear();
+            self.log_maintenance.clear();
             for task in Vec::from_iter(self.runners.keys().copied()) {
                 let link = &mut TaskSession { session, owners: &mut self.owners, task };
                 self.runners.get_mut(&task).expect("just listed").handle_lost_shard(link);
@@ -351,7 +351,7 @@ impl Worker {
         runner.is_queued = false;
         let was_steady = runner.is_steady();
         let link = &mut TaskSession { session, owners: &mut self.owners, task };
-        self.pulse.note(Some(task));
+        self.progress_counter.note(Some(task));
         let began = self.cpu.is_some().then(Instant::now);
         runner.turn(now, link, &mut self.unpacker);
         runner.answer_questions(now, link, &mut self.polls);
@@ -361,7 +361,7 @@ impl Worker {
             Phase::TaskTurn.observe(took);
             runner.queued_at.take().into_iter().for_each(|at| Phase::RunQueue.observe(began - at));
         }
-        self.pulse.note(None);
+        self.progress_counter.note(None);
         if !(was_steady && runner.is_steady()) {
             self.review(task);
         }
@@ -444,16 +444,16 @@ impl Worker {
         {
             let Some(runner) = self.runners.get_mut(&task) else { continue };
             runner.note_missed_nodes(&missed_nodes);
-            runner.sweep(now, task, &mut self.janitor);
+            runner.sweep(now, task, &mut self.log_maintenance);
             if runner.pass_time(now) || runner.has_questions() {
                 self.wake(task);
             }
             // A sweep may spill to a slow disk. Only one task's share of that must fit in a hang's time.
-            self.pulse.note(None);
+            self.progress_counter.note(None);
             self.review(task);
         }
         if self.unswept.is_empty() {
-            self.janitor.start(session);
+            self.log_maintenance.start(session);
         }
     }
 }

@@ -198,12 +198,12 @@ mod tests {
             ..Topology::default()
         };
         let visits = [100, 10_000, 1_000_000].map(|records| {
-            let mut janitor = LogMaintenance::default();
+            let mut log_maintenance = LogMaintenance::default();
             let trims = all().map(|shard| (shard, Tag::shared(ShardId(1), 1, 0), Stamp(1)));
-            janitor.pin(HoldsAndTrims { holds: Vec::new(), trims: trims.collect() });
-            janitor.note_work(records);
-            janitor.start(&mut Session::new(topology.clone(), 0));
-            janitor.rounds.len()
+            log_maintenance.pin(HoldsAndTrims { holds: Vec::new(), trims: trims.collect() });
+            log_maintenance.note_work(records);
+            log_maintenance.start(&mut Session::new(topology.clone(), 0));
+            log_maintenance.rounds.len()
         });
         assert_eq!(visits, [MIN_VISITS, 10, 320 / MAX_SWEEPS_WAITED]);
     }
@@ -218,14 +218,15 @@ mod tests {
             shards,
             ..Topology::default()
         };
-        let (mut session, mut janitor) = (Session::new(topology, 0), LogMaintenance::default());
+        let (mut session, mut log_maintenance) =
+            (Session::new(topology, 0), LogMaintenance::default());
         let mut visited = BTreeSet::new();
         for _ in 0..MAX_SWEEPS_WAITED {
             let shuffle = all().map(|shard| (shard, Tag::shared(home, 1, 0), Stamp(1)));
             let trims = shuffle.chain([(home, Tag::local(home, 2, 0), Stamp(1))]).collect();
-            janitor.pin(HoldsAndTrims { holds: Vec::new(), trims });
-            janitor.start(&mut session);
-            janitor.rounds.clear();
+            log_maintenance.pin(HoldsAndTrims { holds: Vec::new(), trims });
+            log_maintenance.start(&mut session);
+            log_maintenance.rounds.clear();
 
             let mut called = Vec::new();
             while let Some(Transmit::Send(_, Request::Call(_, shard, _))) = session.poll_transmit()

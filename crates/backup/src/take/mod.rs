@@ -24,7 +24,7 @@ use tagline_log::{CallId, ClusterIdentity, Event, Session, ShardId, Tag};
 use self::copy::Copy;
 use self::cut::Cut;
 use self::draft::Draft;
-use self::pace::Pace;
+use self::pace::CopyThrottle;
 use crate::layout::Manifest;
 use crate::{Backup, BackupError, Files, RestoreSource};
 
@@ -95,7 +95,7 @@ impl From<BackupError> for Setback {
 struct Output {
     draft: Draft,
     file_bytes: u64,
-    pace: Pace,
+    pace: CopyThrottle,
     copied_bytes: u64,
     copied_at: Duration,
 }
@@ -144,7 +144,7 @@ impl BackupRun {
         let output = Output {
             draft: Draft::begin(files, &cluster, &options, progress)?,
             file_bytes: options.file_bytes,
-            pace: Pace::new(options.max_bytes_per_second),
+            pace: CopyThrottle::new(options.max_bytes_per_second),
             copied_bytes: 0,
             copied_at: Duration::ZERO,
         };

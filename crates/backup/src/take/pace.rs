@@ -9,7 +9,7 @@ use tagline_node::CatchUpThrottle;
 /// The floor is the greatest rate divided by this.
 const FLOOR_DIVISOR: u64 = 8;
 
-pub(super) struct Pace {
+pub(super) struct CopyThrottle {
     pacer: CatchUpThrottle,
     max_bytes_per_second: u64,
     ticks: u64,
@@ -17,7 +17,7 @@ pub(super) struct Pace {
     floor_debt_bytes: u64,
 }
 
-impl Pace {
+impl CopyThrottle {
     pub fn new(max_bytes_per_second: u64) -> Self {
         Self {
             pacer: CatchUpThrottle::beginning_at(max_bytes_per_second / FLOOR_DIVISOR),
@@ -56,7 +56,7 @@ mod tests {
 
     /// The MiB read in each of ten seconds, at up to 80 a second.
     fn read(is_strained: bool) -> [u64; 10] {
-        let (mut pace, mut read) = (Pace::new(80 << 20), [0; 10]);
+        let (mut pace, mut read) = (CopyThrottle::new(80 << 20), [0; 10]);
         for tick in 0..1000 {
             pace.set_time(TICK * tick);
             while pace.may_ask() {

@@ -33,7 +33,7 @@ pub(super) struct CatalogLog {
     last_snapshot: Stamp,
     mover: Mover,
     recall: Redial,
-    later_catalogs: RollbackCheck,
+    rollback_check: RollbackCheck,
     /// The policies that shards have yet to answer.
     policies: JoinSet<(ShardId, Result<(), Failure>)>,
     epoch: Instant,
@@ -60,8 +60,8 @@ impl CatalogLog {
                 && let Ok(recovery) = recovered_catalog::adopt(&client, node, &mut catalog).await
             {
                 let ask = |branch| RollbackCheck::ask(&client, &catalog, branch);
-                let mut later_catalogs = first_branch.map(ask).unwrap_or_default();
-                let later = later_catalogs.first().await;
+                let mut rollback_check = first_branch.map(ask).unwrap_or_default();
+                let later = rollback_check.first().await;
                 tracing::info!(term, version = catalog.version, "this node is the controller");
                 let mut controller = match run {
                     Some(run) => Controller::resume(epoch.elapsed(), catalog, run.bytes),
@@ -79,7 +79,7 @@ impl CatalogLog {
                     last_snapshot: run.map_or(Stamp::ZERO, |run| run.snapshot),
                     mover: Mover::default(),
                     recall: Redial::new(),
-                    later_catalogs,
+                    rollback_check,
                     policies: JoinSet::new(),
                     epoch,
                 };
@@ -115,7 +115,7 @@ impl CatalogLog {
                 self.controller.handle_enforced(shard, outcome);
                 return Ok(());
             }
-            Some(later) = self.later_catalogs.next() => {
+            Some(later) = self.rollback_check.next() => {
                 self.controller.adopt_milestones(&later);
                 return Ok(());
             }

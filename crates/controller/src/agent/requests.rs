@@ -80,7 +80,7 @@ pub(super) struct RequestHandler {
     process_id: u64,
     /// Whether any controller has heard this process. If so, a takeover follows no cold start.
     was_heard: Arc<AtomicBool>,
-    office: Option<CatalogLog>,
+    catalog_log: Option<CatalogLog>,
     /// Questions that are parked, or that the controller has yet to answer.
     open: BTreeMap<Asker, oneshot::Sender<Bytes>>,
     /// What must follow some of their edits, before those are confirmed.
@@ -118,7 +118,7 @@ impl RequestHandler {
             epoch: Instant::now(),
             process_id: rand::random(),
             was_heard,
-            office: None,
+            catalog_log: None,
             open: BTreeMap::new(),
             follow_ups: BTreeMap::new(),
             parked: VecDeque::new(),
@@ -160,9 +160,9 @@ impl RequestHandler {
                         takeover = self.start_over(term);
                     }
                 }
-                Ok(()) = gap.changed(), if self.office.is_some() => {
-                    if let (Some(_), Some(office)) = (*gap.borrow_and_update(), &mut self.office) {
-                        office.controller.handle_undecodable();
+                Ok(()) = gap.changed(), if self.catalog_log.is_some() => {
+                    if let (Some(_), Some(catalog_log)) = (*gap.borrow_and_update(), &mut self.catalog_log) {
+                        catalog_log.controller.handle_undecodable();
                     }
                 }
                 Some(called) = self.call_backs.join_next() => {
@@ -172,12 +172,12 @@ impl RequestHandler {
                     }
                 }
                 () = read_back.changed() => {}
-                office = &mut takeover => self.take_office(office),
-                saved = save(&mut self.office) => if let Err(failure) = saved {
+                catalog_log = &mut takeover => self.take_office(catalog_log),
+                saved = save(&mut self.catalog_log) => if let Err(failure) = saved {
                     tracing::warn!(%failure, "the catalog could not be written");
                     takeover = self.start_over(term);
                 },
-                _ = ticks.tick(), if self.office.is_some() || !self.parked.is_empty() => {
+                _ = ticks.tick(), if self.catalog_log.is_some() || !self.parked.is_empty() => {
                     // A beat that has arrived must not be judged late.
                     for _ in 0..questions.len() {
                         questions.try_recv().into_iter().for_each(|it| self.handle(it));
@@ -191,7 +191,7 @@ impl RequestHandler {
 
     /// Stops being the controller, and sets about becoming it again if this node leads in `term`.
     fn start_over(&mut self, term: Option<u64>) -> Fuse<BoxFuture<'static, CatalogLog>> {
-        if self.office.take().is_some() {
+        if self.catalog_log.take().is_some() {
             for (_, reply) in std::mem::take(&mut self.open) {
                 drop(reply.send(encode(&Reply::NotController)));
             }
@@ -205,13 +205,13 @@ impl RequestHandler {
         })
     }
 
-    fn take_office(&mut self, mut office: CatalogLog) {
-        office.controller.branch(self.process_id);
+    fn take_office(&mut self, mut catalog_log: CatalogLog) {
+        catalog_log.controller.branch(self.process_id);
         self.notice_hangups();
         for (_, asker, beat) in self.parked.drain(..).filter(|it| self.open.contains_key(&it.1)) {
-            office.controller.handle_worker(self.epoch.elapsed(), asker, &beat);
+            catalog_log.controller.handle_worker(self.epoch.elapsed(), asker, &beat);
         }
-        self.office = Some(office);
+        self.catalog_log = Some(catalog_log);
     }
 
     fn handle(&mut self, Question { connection, presence, body, reply }: Question) {
@@ -222,7 +222,7 @@ impl RequestHandler {
         }
         self.askers += 1;
         let asker = Asker(self.askers);
-        if self.office.is_some() {
+        if self.catalog_log.is_some() {
             self.lines.insert(connection, (asker, presence.clone()));
         }
         if let Some(Request::Topology(topology)) = request {
@@ -234,13 +234,13 @@ impl RequestHandler {
             return drop(self.helpers.schemas.try_send(SchemaRequest { query, reply }));
         }
         if let Some(Request::Node(beat)) = &request
-            && let Some(office) = &self.office
+            && let Some(catalog_log) = &self.catalog_log
             && !self.reached.contains_key(&connection)
-            && !is_listed_process(office.controller.catalog(), beat)
+            && !is_listed_process(catalog_log.controller.catalog(), beat)
         {
             return self.call_back(beat.id, Question { connection, presence, body, reply });
         }
-        if self.office.is_some()
+        if self.catalog_log.is_some()
             && let Some(follow_up) = request.as_ref().and_then(FollowUp::of)
         {
             self.follow_ups.retain(|it, _| self.open.contains_key(it));
@@ -262,7 +262,7 @@ impl RequestHandler {
     /// The answer, unless the controller will give it later.
     fn answer(&mut self, asker: Asker, request: Option<Request>) -> Option<Reply> {
         let now = self.epoch.elapsed();
-        let controller = self.office.as_mut().map(|office| &mut office.controller);
+        let controller = self.catalog_log.as_mut().map(|catalog_log| &mut catalog_log.controller);
         let is_controller = controller.is_some();
         let show = |it| Reply::Catalog { catalog: Box::new(it), controller: is_controller };
         match (request, controller) {
@@ -341,8 +341,8 @@ impl RequestHandler {
         };
         RecentWorkers {
             pid: std::process::id(),
-            controller: self.office.is_some(),
-            is_placing: self.office.as_ref().is_some_and(|it| it.controller.is_placing()),
+            controller: self.catalog_log.is_some(),
+            is_placing: self.catalog_log.as_ref().is_some_and(|it| it.controller.is_placing()),
             catalog_version: self.catalogs.live.borrow().version,
             workers: self.sightings.values().map(aged).collect(),
             relays_to: Traffic::relayed().into_keys().collect(),
@@ -351,8 +351,8 @@ impl RequestHandler {
 
     fn tick(&mut self) {
         self.notice_hangups();
-        if let Some(office) = &mut self.office {
-            office.controller.handle_tick(self.epoch.elapsed());
+        if let Some(catalog_log) = &mut self.catalog_log {
+            catalog_log.controller.handle_tick(self.epoch.elapsed());
         }
         while let Some((_, asker, _)) = self.parked.pop_front_if(|it| it.0.elapsed() > PARKING) {
             self.reply(asker, &Reply::NotController);
@@ -364,8 +364,10 @@ impl RequestHandler {
         let lines = self.lines.extract_if(.., |_, it| it.1.is_over()).map(|(_, (asker, _))| asker);
         let open = self.open.extract_if(.., |_, it| it.is_closed()).map(|(asker, _)| asker);
         let closed: BTreeSet<_> = lines.chain(open).collect();
-        if let Some(office) = &mut self.office {
-            closed.iter().for_each(|&it| office.controller.handle_hangup(self.epoch.elapsed(), it));
+        if let Some(catalog_log) = &mut self.catalog_log {
+            closed
+                .iter()
+                .for_each(|&it| catalog_log.controller.handle_hangup(self.epoch.elapsed(), it));
         }
         if !closed.is_empty() {
             self.sightings.retain(|_, (_, asker, _)| !closed.contains(asker));
@@ -373,11 +375,12 @@ impl RequestHandler {
     }
 
     async fn flush(&mut self, read_back: &mut ReadBack) {
-        let Some(office) = &mut self.office else { return };
-        office.flush().await;
+        let Some(catalog_log) = &mut self.catalog_log else { return };
+        catalog_log.flush().await;
         // First, so that whoever is told of an edit finds it in this node's catalog.
-        offer(&self.catalogs.live, office.controller.catalog());
-        for (asker, answer) in read_back.pass(std::iter::from_fn(|| office.controller.poll_reply()))
+        offer(&self.catalogs.live, catalog_log.controller.catalog());
+        for (asker, answer) in
+            read_back.pass(std::iter::from_fn(|| catalog_log.controller.poll_reply()))
         {
             self.reply(asker, &answer);
         }
@@ -400,9 +403,9 @@ fn is_listed_process(catalog: &Catalog, beat: &NodeHeartbeat) -> bool {
     listed.is_some() && listed == beat.node.process
 }
 
-async fn save(office: &mut Option<CatalogLog>) -> Result<(), Failure> {
-    match office {
-        Some(office) => office.save().await,
+async fn save(catalog_log: &mut Option<CatalogLog>) -> Result<(), Failure> {
+    match catalog_log {
+        Some(catalog_log) => catalog_log.save().await,
         None => std::future::pending().await,
     }
 }

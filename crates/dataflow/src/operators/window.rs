@@ -96,7 +96,7 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         add: impl Fn(&mut A, Time, T) + 'static,
     ) -> Stream<(K, Pane<A>)> {
         let (name, key_of) = (format!("{name} panes"), self.key_of);
-        let pace = self.shuffle.map(|_| Pace::new(self.stream.stage + 1));
+        let pace = self.shuffle.map(|_| FiringPace::new(self.stream.stage + 1));
         let (stream, agenda) = (self.stream, Rc::new(RefCell::new(TimeQueue::new())));
         let (is_prompt, place) = (pace.is_none(), stream.graph.borrow().operators.len());
         if late_event != LateEvent::Merges {
@@ -307,7 +307,7 @@ impl<T: 'static> Stream<T> {
         name: &str,
         width: Time,
         owner: Owner,
-        pace: Option<Pace<K>>,
+        pace: Option<FiringPace<K>>,
     ) -> Stream<(K, A)> {
         let input = self.clock.clone();
         self.graph.borrow_mut().read_time(&input, width);
@@ -346,7 +346,7 @@ impl<T: 'static> Stream<T> {
     }
 }
 
-pub struct Pace<K> {
+pub struct FiringPace<K> {
     /// The stage that gets the panes, and the hash that chooses a key's task there.
     to: usize,
     hash_of: fn(&mut Vec<u8>, &K) -> u32,
@@ -358,7 +358,7 @@ pub struct Pace<K> {
     staggered_through: Option<Time>,
 }
 
-impl<K> Pace<K> {
+impl<K> FiringPace<K> {
     fn new(to: usize) -> Self
     where
         K: Key,
@@ -400,7 +400,7 @@ impl<K> Pace<K> {
 /// no event waits for that.
 struct WindowTrigger<K, A> {
     agenda: Rc<RefCell<TimeQueue<K, A>>>,
-    pace: Option<Pace<K>>,
+    pace: Option<FiringPace<K>>,
     input: Watermark,
     output: Watermark,
     saved_output: SavedWatermark,

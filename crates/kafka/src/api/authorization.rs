@@ -90,7 +90,10 @@ impl ClientContext<'_> {
         Ok(Holder { name, owner: self.user(), producer })
     }
 
-    pub(super) fn seat(&self, group: &str) -> Result<Arc<CoordinatorHandle>, ResponseError> {
+    pub(super) fn coordinator_handle(
+        &self,
+        group: &str,
+    ) -> Result<Arc<CoordinatorHandle>, ResponseError> {
         self.check_group(group)?;
         self.broker.coordinators.of_group(group)
     }

@@ -19,6 +19,6 @@ pub async fn serve(
 }
 
 async fn delete(call: &RequestContext<'_>, name: &str) -> Result<(), ResponseError> {
-    let seat = call.caller.seat(name)?;
-    seat.surely(|coordinator, now| coordinator.delete(now, name)).await?
+    let coordinator_handle = call.caller.coordinator_handle(name)?;
+    coordinator_handle.surely(|coordinator, now| coordinator.delete(now, name)).await?
 }

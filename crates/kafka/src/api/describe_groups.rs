@@ -25,46 +25,57 @@ pub async fn serve(
     request: DescribeGroupsRequest,
 ) -> DescribeGroupsResponse {
     let names = BTreeSet::from_iter(request.groups);
-    let seats = Vec::from_iter(names.iter().map(|name| call.caller.seat(name)));
-    let size_of = |(name, seat): (&GroupId, &Result<Arc<CoordinatorHandle>, _>)| {
-        let members = seat.as_ref().ok()?.hastily(|it, _| it.member_bytes_of(name)).ok()?;
+    let seats = Vec::from_iter(names.iter().map(|name| call.caller.coordinator_handle(name)));
+    let size_of = |(name, coordinator_handle): (&GroupId, &Result<Arc<CoordinatorHandle>, _>)| {
+        let members =
+            coordinator_handle.as_ref().ok()?.hastily(|it, _| it.member_bytes_of(name)).ok()?;
         Some(OUTLINE_BYTES + members)
     };
     let bytes = names.iter().zip(&seats).filter_map(size_of).sum();
     let _turn = call.broker.answers.turn_to_copy(bytes).await;
-    let views = names
-        .iter()
-        .zip(&seats)
-        .map(|(name, seat)| seat.clone()?.hastily(|coordinator, _| coordinator.describe(name)));
+    let views = names.iter().zip(&seats).map(|(name, coordinator_handle)| {
+        coordinator_handle.clone()?.hastily(|coordinator, _| coordinator.describe(name))
+    });
     let views = Vec::from_iter(views);
 
     // Each coordinator is confirmed once, however many of its groups are named.
-    let key = |seat: &Arc<CoordinatorHandle>| Arc::as_ptr(seat).addr();
-    let distinct = BTreeMap::from_iter(seats.iter().flatten().map(|seat| (key(seat), seat)));
-    let confirmations = Vec::from_iter(distinct.into_iter().map(|(key, seat)| async move {
-        (
-            key,
-            timeout(COPY_PATIENCE, seat.confirm()).await.unwrap_or(Err(CoordinatorLoadInProgress)),
-        )
-    }));
+    let key = |coordinator_handle: &Arc<CoordinatorHandle>| Arc::as_ptr(coordinator_handle).addr();
+    let distinct = BTreeMap::from_iter(
+        seats
+            .iter()
+            .flatten()
+            .map(|coordinator_handle| (key(coordinator_handle), coordinator_handle)),
+    );
+    let confirmations =
+        Vec::from_iter(distinct.into_iter().map(|(key, coordinator_handle)| async move {
+            (
+                key,
+                timeout(COPY_PATIENCE, coordinator_handle.confirm())
+                    .await
+                    .unwrap_or(Err(CoordinatorLoadInProgress)),
+            )
+        }));
     let confirmed = BTreeMap::from_iter(join_all(confirmations).await);
 
-    let groups = names.into_iter().zip(seats).zip(views).map(|((name, seat), view)| {
-        let view = seat.and_then(|seat| confirmed[&key(&seat)]).and(view);
-        let operations = match request.include_authorized_operations {
-            true => acls::operations_on_group(call.caller, &name),
-            false => acls::NOT_ASKED,
-        };
-        let described = match view {
-            Ok(Some(group)) => describe(redact(call.caller, group)),
-            Ok(None) if call.version() < NOT_FOUND_VERSION => dead(),
-            Ok(None) => dead()
-                .with_error_code(GroupIdNotFound.code())
-                .with_error_message(Some("there is no such group".into())),
-            Err(error) => DescribedGroup::default().with_error_code(error.code()),
-        };
-        described.with_authorized_operations(operations).with_group_id(name)
-    });
+    let groups =
+        names.into_iter().zip(seats).zip(views).map(|((name, coordinator_handle), view)| {
+            let view = coordinator_handle
+                .and_then(|coordinator_handle| confirmed[&key(&coordinator_handle)])
+                .and(view);
+            let operations = match request.include_authorized_operations {
+                true => acls::operations_on_group(call.caller, &name),
+                false => acls::NOT_ASKED,
+            };
+            let described = match view {
+                Ok(Some(group)) => describe(redact(call.caller, group)),
+                Ok(None) if call.version() < NOT_FOUND_VERSION => dead(),
+                Ok(None) => dead()
+                    .with_error_code(GroupIdNotFound.code())
+                    .with_error_message(Some("there is no such group".into())),
+                Err(error) => DescribedGroup::default().with_error_code(error.code()),
+            };
+            described.with_authorized_operations(operations).with_group_id(name)
+        });
     DescribeGroupsResponse::default().with_groups(groups.collect())
 }
 

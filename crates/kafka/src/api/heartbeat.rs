@@ -24,11 +24,14 @@ async fn beat(
     group: &str,
     who: Identity<'_>,
 ) -> Result<(), ResponseError> {
-    let seat = call.caller.seat(group)?;
-    let result = seat.hastily(|coordinator, now| coordinator.heartbeat(now, group, who))?;
+    let coordinator_handle = call.caller.coordinator_handle(group)?;
+    let result =
+        coordinator_handle.hastily(|coordinator, now| coordinator.heartbeat(now, group, who))?;
     // The member is about to drop the id that shows this, so the next coordinator could not tell.
-    if result.is_err() && seat.hastily(|coordinator, _| coordinator.may_have_lost_offsets(group))? {
-        seat.confirm().await?;
+    if result.is_err()
+        && coordinator_handle.hastily(|coordinator, _| coordinator.may_have_lost_offsets(group))?
+    {
+        coordinator_handle.confirm().await?;
     }
     result
 }

@@ -67,9 +67,12 @@ async fn join(
         user: call.caller.user(),
         account: call.caller.login.as_ref().map(|it| it.shared_account()),
     };
-    let seat = call.caller.seat(&request.group_id)?;
+    let coordinator_handle = call.caller.coordinator_handle(&request.group_id)?;
     if call.caller.is_veteran.load(Ordering::Relaxed) && join.member.is_empty() {
-        seat.hastily(|coordinator, now| coordinator.note_veteran(now, &request.group_id))?;
+        coordinator_handle
+            .hastily(|coordinator, now| coordinator.note_veteran(now, &request.group_id))?;
     }
-    seat.eventually(|coordinator, now| coordinator.join(now, &request.group_id, join)).await
+    coordinator_handle
+        .eventually(|coordinator, now| coordinator.join(now, &request.group_id, join))
+        .await
 }

@@ -31,17 +31,18 @@ async fn leave(
     if members.len() > MAX_MEMBERS {
         return Err(ResponseError::InvalidRequest);
     }
-    let seat = call.caller.seat(group)?;
-    seat.surely(|coordinator, now| {
-        let leave = |it: MemberIdentity| {
-            let left =
-                coordinator.leave(now, group, &it.member_id, it.group_instance_id.as_deref());
-            MemberResponse::default()
-                .with_error_code(code_of(&left))
-                .with_member_id(it.member_id)
-                .with_group_instance_id(it.group_instance_id)
-        };
-        members.into_iter().map(leave).collect()
-    })
-    .await
+    let coordinator_handle = call.caller.coordinator_handle(group)?;
+    coordinator_handle
+        .surely(|coordinator, now| {
+            let leave = |it: MemberIdentity| {
+                let left =
+                    coordinator.leave(now, group, &it.member_id, it.group_instance_id.as_deref());
+                MemberResponse::default()
+                    .with_error_code(code_of(&left))
+                    .with_member_id(it.member_id)
+                    .with_group_instance_id(it.group_instance_id)
+            };
+            members.into_iter().map(leave).collect()
+        })
+        .await
 }

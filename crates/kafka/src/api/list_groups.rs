@@ -42,8 +42,8 @@ async fn list(broker: &Broker) -> Result<Vec<(String, GroupView)>, ResponseError
     let mut groups = Vec::new();
     for shard in broker.catalog().data_shards() {
         if broker.leads(shard) {
-            let seat = broker.coordinators.of_shard(shard)?;
-            groups.extend(seat.surely(|coordinator, _| coordinator.list()).await?);
+            let coordinator_handle = broker.coordinators.of_shard(shard)?;
+            groups.extend(coordinator_handle.surely(|coordinator, _| coordinator.list()).await?);
         }
     }
     Ok(groups)

@@ -98,19 +98,21 @@ async fn commit(
         generation: request.generation_id_or_member_epoch,
     };
     let (group, user) = (&request.group_id, call.caller.user());
-    let seat = call.caller.seat(group)?;
+    let coordinator_handle = call.caller.coordinator_handle(group)?;
     let tags = || offsets.values().map(|&(tag, _)| tag);
     let doubted = doubted_spaces(call, group, tags().map(|tag| tag.space()).collect()).await?;
     let mut unchecked = BTreeSet::from_iter(tags().filter(|tag| doubted.contains(&tag.space())));
-    seat.surely(|coordinator, now| {
-        // If the topic has been deleted since the check, its successor may have an offset by now.
-        let catalog = call.broker.catalog();
-        let tags = offsets.values().map(|&(tag, _)| tag);
-        unchecked.extend(tags.filter(|tag| catalog.is_dead_space(tag.space())));
-        let checked = offsets.into_iter().filter(|(_, (tag, _))| !unchecked.contains(tag));
-        let offsets = checked.map(|(partition, (_, committed))| (partition, committed)).collect();
-        coordinator.commit(now, group, user, who, offsets)
-    })
-    .await??;
+    coordinator_handle
+        .surely(|coordinator, now| {
+            // If the topic has been deleted since the check, its successor may have an offset by now.
+            let catalog = call.broker.catalog();
+            let tags = offsets.values().map(|&(tag, _)| tag);
+            unchecked.extend(tags.filter(|tag| catalog.is_dead_space(tag.space())));
+            let checked = offsets.into_iter().filter(|(_, (tag, _))| !unchecked.contains(tag));
+            let offsets =
+                checked.map(|(partition, (_, committed))| (partition, committed)).collect();
+            coordinator.commit(now, group, user, who, offsets)
+        })
+        .await??;
     Ok(unchecked)
 }

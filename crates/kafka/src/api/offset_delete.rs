@@ -51,6 +51,8 @@ async fn delete(
     group: &str,
     partitions: BTreeSet<Partition>,
 ) -> Result<BTreeSet<String>, ResponseError> {
-    let seat = call.caller.seat(group)?;
-    seat.surely(|coordinator, _| coordinator.delete_offsets(group, partitions)).await?
+    let coordinator_handle = call.caller.coordinator_handle(group)?;
+    coordinator_handle
+        .surely(|coordinator, _| coordinator.delete_offsets(group, partitions))
+        .await?
 }

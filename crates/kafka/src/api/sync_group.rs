@@ -37,9 +37,9 @@ async fn sync(
     let shares =
         shares.map(|it| (it.member_id.to_string(), Bytes::copy_from_slice(&it.assignment)));
     let shares = shares.collect();
-    let seat = call.caller.seat(&request.group_id)?;
+    let coordinator_handle = call.caller.coordinator_handle(&request.group_id)?;
     let name = &request.group_id;
-    let group = seat.hastily(|coordinator, _| coordinator.outline_for(name, who))?;
+    let group = coordinator_handle.hastily(|coordinator, _| coordinator.outline_for(name, who))?;
     let differs =
         |given: &Option<StrBytes>, own: &str| given.as_deref().is_some_and(|it| it != own);
     if group.as_ref().is_some_and(|it| {
@@ -48,9 +48,10 @@ async fn sync(
     }) {
         return Err(InconsistentGroupProtocol);
     }
-    let assignment = seat.eventually(|coordinator, now| coordinator.sync(now, name, who, shares));
+    let assignment =
+        coordinator_handle.eventually(|coordinator, now| coordinator.sync(now, name, who, shares));
     let mut assignment = assignment.await?;
-    call.broker.offset_settler(&seat).await_earlier_members(name, who).await?;
+    call.broker.offset_settler(&coordinator_handle).await_earlier_members(name, who).await?;
     // Anyone who may use the group can give another member's id.
     let may_see = |topic: &str| call.caller.may_see(topic);
     let is_hidden = |topic: &Bytes| !may_see(&String::from_utf8_lossy(topic));

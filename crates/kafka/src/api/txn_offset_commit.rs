@@ -66,11 +66,11 @@ async fn save(
         generation: request.generation_id_or_member_epoch,
     };
     let (group, broker) = (request.group_id.as_str(), call.broker);
-    let seat = call.caller.seat(group)?;
+    let coordinator_handle = call.caller.coordinator_handle(group)?;
     let spaces = offsets.values().map(|(tag, _)| tag.space()).collect();
     let (id, doubted) =
         try_join(broker.transactions.open_id(holder), doubted_spaces(call, group, spaces)).await?;
-    seat.hastily(|coordinator, now| {
+    coordinator_handle.hastily(|coordinator, now| {
         let catalog = broker.catalog();
         if !doubted.is_empty()
             || offsets.values().any(|(tag, _)| catalog.is_dead_space(tag.space()))
@@ -80,5 +80,7 @@ async fn save(
         let offsets = offsets.into_iter().map(|(partition, (_, committed))| (partition, committed));
         coordinator.add_pending(now, group, who, (holder, id), offsets.collect())
     })??;
-    try_join(seat.confirm(), stage_notice(&broker.host, group, holder.owner, id)).await.map(drop)
+    try_join(coordinator_handle.confirm(), stage_notice(&broker.host, group, holder.owner, id))
+        .await
+        .map(drop)
 }

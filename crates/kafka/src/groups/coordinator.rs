@@ -62,7 +62,7 @@ pub struct Coordinator {
     joins: u64,
     groups: BTreeMap<String, Group>,
     /// Includes `changes`.
-    ledger: GroupStore,
+    group_store: GroupStore,
     changes: Vec<Change>,
     /// About how much memory `changes` takes.
     unsaved_bytes: usize,
@@ -74,16 +74,16 @@ pub struct Coordinator {
 
 impl Coordinator {
     /// Takes over from what was logged. Every member gets a whole session to find its way here.
-    pub fn resume(now: Duration, instance: u64, ledger: GroupStore) -> Self {
+    pub fn resume(now: Duration, instance: u64, group_store: GroupStore) -> Self {
         let resume =
             |(name, it): (&String, &GroupMetadata)| (name.clone(), Group::resume(now, it.clone()));
-        let groups = ledger.rosters().map(resume).collect();
+        let groups = group_store.rosters().map(resume).collect();
         let (changes, unsaved_bytes, room, outlived, last_uptime) = Default::default();
         let mut this = Self {
             instance,
             joins: 0,
             groups,
-            ledger,
+            group_store,
             changes,
             unsaved_bytes,
             room,
@@ -118,11 +118,11 @@ impl Coordinator {
         has_settled_since: impl Fn(&str) -> bool,
     ) {
         self.outlived = Outlived::above(offset_floor, moment.logged.saturating_sub(now));
-        for name in self.ledger.outlived() {
+        for name in self.group_store.outlived() {
             self.outlived.add(now, name);
         }
-        for (_, roster) in self.ledger.rosters().filter(|it| has_settled_since(it.0)) {
-            roster.members.keys().for_each(|member| self.outlived.vouch_for(member));
+        for (_, group_metadata) in self.group_store.rosters().filter(|it| has_settled_since(it.0)) {
+            group_metadata.members.keys().for_each(|member| self.outlived.vouch_for(member));
         }
     }
 
@@ -145,7 +145,7 @@ impl Coordinator {
     }
 
     fn heeds_signs_of(&self, now: Duration, name: &str) -> bool {
-        let offsets = self.ledger.offsets(name).into_iter().flatten();
+        let offsets = self.group_store.offsets(name).into_iter().flatten();
         self.outlived.heeds_signs(now, offsets.map(|(_, it)| it.offset))
     }
 
@@ -165,14 +165,14 @@ impl Coordinator {
 
     fn note_outlived(&mut self, now: Duration, name: &str) {
         let is_counted = name.len() <= MAX_NAME_BYTES && self.outlived.add(now, name);
-        if is_counted && !self.ledger.outlived().contains(name) {
+        if is_counted && !self.group_store.outlived().contains(name) {
             self.record(Change::Outlived((name.into(), true)));
         }
     }
 
     fn forget_outlived(&mut self, name: &str) {
         self.outlived.forget(name);
-        if self.ledger.outlived().contains(name) {
+        if self.group_store.outlived().contains(name) {
             self.record(Change::Outlived((name.into(), false)));
         }
     }
@@ -214,7 +214,7 @@ impl Coordinator {
     ) -> Pending<Bytes> {
         self.note_caller(now, name, who.member);
         let (reply, pending) = oneshot::channel();
-        let founder = self.ledger.founder(name);
+        let founder = self.group_store.founder(name);
         let room_bytes = self.room.left(founder, Resource::MemberBytes, 0);
         match self.find(name) {
             Ok(group) => group.sync(now, who, assignments, room_bytes, reply),
@@ -257,11 +257,14 @@ impl Coordinator {
         offsets: Vec<(Partition, Committed)>,
     ) -> Result<(), ResponseError> {
         self.note_caller(now, name, who.member);
-        self.check_room(name, user, self.ledger.growth(name, &offsets), || offset_bytes(&offsets))?;
+        self.check_room(name, user, self.group_store.growth(name, &offsets), || {
+            offset_bytes(&offsets)
+        })?;
         let group =
             if who.generation < 0 { self.find_or_found(now, name, user) } else { self.find(name) };
         group?.allow_commit(now, who)?;
-        let superseded = self.ledger.pending(name).map(|it| it.supersede(name, &offsets, u64::MAX));
+        let superseded =
+            self.group_store.pending(name).map(|it| it.supersede(name, &offsets, u64::MAX));
         Change::committing(name, offsets)
             .chain(superseded.into_iter().flatten())
             .for_each(|change| self.record(change));
@@ -277,7 +280,7 @@ impl Coordinator {
         growth: usize,
         bytes: impl FnOnce() -> usize,
     ) -> Result<(), ResponseError> {
-        let is_small = self.ledger.offset_bytes_of(name) + growth <= SMALL_GROUP_BYTES;
+        let is_small = self.group_store.offset_bytes_of(name) + growth <= SMALL_GROUP_BYTES;
         let reserved = if is_small { 0 } else { RESERVED_BYTES };
         if growth > self.room_for(name, user, Resource::OffsetBytes, reserved) {
             Err(InvalidCommitOffsetSize)
@@ -301,7 +304,8 @@ impl Coordinator {
         let (member, generation) = (who.member.into(), who.generation);
         let sent =
             PendingOffsets { name: holder.name.into(), member, generation, order: 0, offsets };
-        let entry = self.ledger.pending(name).unwrap_or(&PendingTable::default()).merged(id, sent);
+        let entry =
+            self.group_store.pending(name).unwrap_or(&PendingTable::default()).merged(id, sent);
         if entry.bytes() > MAX_PENDING_BYTES {
             return Err(InvalidCommitOffsetSize);
         }
@@ -318,14 +322,14 @@ impl Coordinator {
 
     /// The transaction has committed. It may be told so any number of times.
     pub fn commit_pending(&mut self, name: &str, id: TransactionId) {
-        let changes = self.ledger.pending(name).map(|it| it.commit(name, id));
+        let changes = self.group_store.pending(name).map(|it| it.commit(name, id));
         changes.into_iter().flatten().for_each(|change| self.record(change));
         self.count(name);
     }
 
     /// The transaction is aborted, or can be read everywhere.
     pub fn forget_pending(&mut self, name: &str, id: TransactionId) {
-        if self.ledger.pending(name).is_some_and(|it| it.0.contains_key(&id)) {
+        if self.group_store.pending(name).is_some_and(|it| it.0.contains_key(&id)) {
             self.record(Change::Pending((name.into(), id, None)));
             self.count(name);
         }
@@ -339,7 +343,7 @@ impl Coordinator {
         who: Identity<'_>,
     ) -> Result<Vec<EarlierTransaction>, ResponseError> {
         let group = self.groups.get_mut(name).ok_or(UnknownMemberId)?;
-        let entries = self.ledger.pending(name).into_iter().flat_map(|it| &it.0);
+        let entries = self.group_store.pending(name).into_iter().flat_map(|it| &it.0);
         let earlier = Vec::from_iter(entries.filter_map(|(&id, entry)| {
             let is_orphan = !group.has(&entry.member);
             let is_anothers = !["", who.member].contains(&entry.member.as_str());
@@ -354,7 +358,7 @@ impl Coordinator {
 
     pub fn delete(&mut self, now: Duration, name: &str) -> Result<(), ResponseError> {
         self.groups.get(name).ok_or(GroupIdNotFound)?.unused_for(now).ok_or(NonEmptyGroup)?;
-        if self.ledger.pending(name).is_some_and(|it| it.unstable().next().is_some()) {
+        if self.group_store.pending(name).is_some_and(|it| it.unstable().next().is_some()) {
             return Err(NonEmptyGroup);
         }
         self.forget_outlived(name);
@@ -378,7 +382,7 @@ impl Coordinator {
         for partition in partitions {
             if subscribed.contains(partition.0.as_bytes()) {
                 kept.insert(partition.0);
-            } else if self.ledger.offsets(name).is_some_and(|it| it.contains_key(&partition)) {
+            } else if self.group_store.offsets(name).is_some_and(|it| it.contains_key(&partition)) {
                 self.record(Change::OffsetDeleted((name.into(), partition)));
             }
         }
@@ -405,18 +409,18 @@ impl Coordinator {
         self.groups.get(name).map_or(0, Group::member_bytes)
     }
 
-    pub fn ledger(&self) -> &GroupStore {
-        &self.ledger
+    pub fn group_store(&self) -> &GroupStore {
+        &self.group_store
     }
 
     /// Whether offsets take over half of their limit.
     pub fn is_filling(&self) -> bool {
-        self.ledger.offset_bytes() > self.room.share_of(MAX_OFFSET_BYTES) / 2
+        self.group_store.offset_bytes() > self.room.share_of(MAX_OFFSET_BYTES) / 2
     }
 
     /// Forgets the offsets in streams that are gone.
     pub fn forget_spaces(&mut self, is_dead: impl Fn(u32) -> bool) {
-        self.ledger.forget_spaces(is_dead);
+        self.group_store.forget_spaces(is_dead);
         self.count_all();
     }
 
@@ -425,9 +429,10 @@ impl Coordinator {
         let (mut changed, mut expired) = (Vec::new(), Vec::new());
         for (name, group) in &mut self.groups {
             changed.extend(group.handle_tick(now).then(|| name.clone()));
-            let is_vacant = || self.ledger.offsets(name).is_none_or(BTreeMap::is_empty);
+            let is_vacant = || self.group_store.offsets(name).is_none_or(BTreeMap::is_empty);
             let unused = group.unused_for(now).unwrap_or_default();
-            if unused > VACANT_RETENTION && is_vacant() && self.ledger.pending(name).is_none() {
+            if unused > VACANT_RETENTION && is_vacant() && self.group_store.pending(name).is_none()
+            {
                 expired.push(name.clone());
             }
         }
@@ -442,15 +447,16 @@ impl Coordinator {
         let (then, uptime_then) = self.last_uptime.replace((now, uptime)).unwrap_or((now, uptime));
         let (interval, mut noted, mut expired) = (now.saturating_sub(then), Vec::new(), Vec::new());
         for (name, group) in &self.groups {
-            let (Some(unused), Some(_)) = (group.unused_for(now), self.ledger.offsets(name)) else {
+            let (Some(unused), Some(_)) = (group.unused_for(now), self.group_store.offsets(name))
+            else {
                 continue;
             };
-            let note = self.ledger.unused_since(name).filter(|_| unused >= interval);
+            let note = self.group_store.unused_since(name).filter(|_| unused >= interval);
             // The uptime is never faster than this node's clock, so the use was no later than this.
             let used = uptime.min(uptime_then + interval.saturating_sub(unused));
             let since = note.unwrap_or(Moment { uptime: used, logged });
             if uptime.saturating_sub(since.uptime) > OFFSET_RETENTION
-                && self.ledger.pending(name).is_none()
+                && self.group_store.pending(name).is_none()
             {
                 expired.push(name.clone());
             } else if note.is_none() {
@@ -510,14 +516,15 @@ impl Coordinator {
 
     /// How much more a group may take, which `user` founds if it does not exist.
     fn room_for(&self, name: &str, user: u64, resource: Resource, reserved: usize) -> usize {
-        let founder = if self.groups.contains_key(name) { self.ledger.founder(name) } else { user };
+        let founder =
+            if self.groups.contains_key(name) { self.group_store.founder(name) } else { user };
         self.room.left(founder, resource, reserved)
     }
 
     fn count(&mut self, name: &str) {
         let Some(group) = self.groups.get(name) else { return };
-        let amounts = [1, self.ledger.offset_bytes_of(name), group.member_bytes()];
-        self.room.count(name, self.ledger.founder(name), amounts);
+        let amounts = [1, self.group_store.offset_bytes_of(name), group.member_bytes()];
+        self.room.count(name, self.group_store.founder(name), amounts);
     }
 
     fn count_all(&mut self) {
@@ -531,15 +538,15 @@ impl Coordinator {
     }
 
     fn collect_roster(&mut self, name: &str) {
-        if let Some(roster) = self.groups.get_mut(name).and_then(Group::take_unsaved) {
-            self.record(Change::Roster(name.into(), roster));
+        if let Some(group_metadata) = self.groups.get_mut(name).and_then(Group::take_unsaved) {
+            self.record(Change::Roster(name.into(), group_metadata));
         }
         self.count(name);
     }
 
     fn record(&mut self, change: Change) {
         self.unsaved_bytes += change.memory_bytes();
-        self.ledger.apply(change.clone());
+        self.group_store.apply(change.clone());
         self.changes.push(change);
     }
 }

@@ -115,11 +115,11 @@ impl Coordinators {
 
     async fn coordinate(&self, shard: ShardId, term: u64) -> Result<Infallible, GroupLogError> {
         let client = self.host.client.clone();
-        let (mut journal, ledger) = GroupLog::take_over(client, shard, term).await?;
+        let (mut journal, group_store) = GroupLog::take_over(client, shard, term).await?;
         let shards = self.host.catalog.borrow().first_shards().len();
         let (floor, moment) = (journal.offset_floor().await?, journal.moment().await?);
         let mut coordinator =
-            Coordinator::resume(Duration::ZERO, journal.instance(), ledger).among(shards);
+            Coordinator::resume(Duration::ZERO, journal.instance(), group_store).among(shards);
         let mut seen = self.host.catalog.borrow().clone();
         let offsets = std::mem::take(&mut journal.roster_offsets);
         let has_settled_since = move |group: &str| offsets.get(group) >= Some(&floor);
@@ -127,32 +127,32 @@ impl Coordinators {
         coordinator.handle_moment(Duration::ZERO, moment);
         coordinator.check_assignments(Duration::ZERO, |it| Some(seen.stream(it)?.partitions()));
         coordinator.handle_catalog(&seen, self.host.memory);
-        let seat = Arc::new(CoordinatorHandle {
+        let coordinator_handle = Arc::new(CoordinatorHandle {
             desk: Mutex::new(Some(CoordinatorState { coordinator, waiters: Vec::new() })),
             has_waiters: Notify::new(),
             epoch: Instant::now(),
             shard,
         });
-        self.coordinators.lock().insert(shard, seat.clone());
+        self.coordinators.lock().insert(shard, coordinator_handle.clone());
         tokio::spawn(keep_settling(
             self.transactions.clone(),
             self.host.client.clone(),
-            seat.clone(),
+            coordinator_handle.clone(),
         ));
         let (mut next_tick, mut next_ageing) = (Duration::ZERO, AGEING_INTERVAL);
         // The catalog's version when the offsets in deleted streams were last forgotten.
         let mut swept_version = 0;
         loop {
             if journal.next_in_snapshot().is_none() {
-                drop(timeout(TICK, seat.has_waiters.notified()).await);
+                drop(timeout(TICK, coordinator_handle.has_waiters.notified()).await);
             }
-            let is_ageing = seat.epoch.elapsed() >= next_ageing;
+            let is_ageing = coordinator_handle.epoch.elapsed() >= next_ageing;
             let moment = if is_ageing { Some(journal.moment().await?) } else { None };
             let (changes, waiters, piece) = {
-                let mut desk = seat.desk.lock();
+                let mut desk = coordinator_handle.desk.lock();
                 let CoordinatorState { coordinator, waiters } =
                     desk.as_mut().expect("vacated only after this");
-                let now = seat.epoch.elapsed();
+                let now = coordinator_handle.epoch.elapsed();
                 if now >= next_tick {
                     let catalog = self.host.catalog.borrow().clone();
                     resized(&seen, &catalog).for_each(|it| coordinator.handle_resize(now, it));
@@ -176,7 +176,7 @@ impl Coordinators {
                     swept_version = catalog.version;
                 }
                 let first = journal.next_in_snapshot().or(journal.wants_snapshot().then_some(""));
-                let piece = first.map(|first| coordinator.ledger().piece(first));
+                let piece = first.map(|first| coordinator.group_store().piece(first));
                 (coordinator.take_changes(), std::mem::take(waiters), piece)
             };
             if !changes.is_empty() || !waiters.is_empty() {
@@ -192,8 +192,8 @@ impl Coordinators {
     }
 
     fn vacate(&self, shard: ShardId) {
-        if let Some(seat) = self.coordinators.lock().remove(&shard) {
-            *seat.desk.lock() = None;
+        if let Some(coordinator_handle) = self.coordinators.lock().remove(&shard) {
+            *coordinator_handle.desk.lock() = None;
         }
     }
 }

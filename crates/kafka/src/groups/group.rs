@@ -66,8 +66,9 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn resume(now: Duration, roster: GroupMetadata) -> Self {
-        let GroupMetadata { generation, protocol_type, protocol, leader, members } = roster.clone();
+    pub fn resume(now: Duration, group_metadata: GroupMetadata) -> Self {
+        let GroupMetadata { generation, protocol_type, protocol, leader, members } =
+            group_metadata.clone();
         let member = |(id, (profile, assignment))| (id, Member::new(now, profile, assignment));
         Self {
             phase: if members.is_empty() { Phase::Empty } else { Phase::Stable },
@@ -78,7 +79,7 @@ impl Group {
             members: members.into_iter().map(member).collect(),
             invited: BTreeMap::new(),
             used: now,
-            settled: roster,
+            settled: group_metadata,
             is_unsaved: false,
         }
     }

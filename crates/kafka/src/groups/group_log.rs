@@ -62,7 +62,7 @@ impl GroupLog {
         let tag = Tag::local(shard, SPACE, 0);
         let spec = WriterSpec { id: WRITER, home: shard, claim: term, reserved: true };
         let writer = client.writer(spec).await?;
-        let (ledger, retained_bytes, roster_offsets) = match writer.fence().last {
+        let (group_store, retained_bytes, roster_offsets) = match writer.fence().last {
             Some(last) => replay(&client, tag, Start::Earliest, last.stamp).await?,
             None => Default::default(),
         };
@@ -76,7 +76,7 @@ impl GroupLog {
                 unfinished: None,
                 roster_offsets,
             },
-            ledger,
+            group_store,
         ))
     }
 

@@ -145,7 +145,7 @@ impl Change {
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> usize {
         match self {
-            Self::Roster(_, roster) => roster.member_bytes(),
+            Self::Roster(_, group_metadata) => group_metadata.member_bytes(),
             Self::Offsets(_, offsets) => offset_bytes(offsets),
             Self::Pending((.., entry)) => entry.as_ref().map_or(0, PendingOffsets::bytes),
             Self::Deleted(_)
@@ -176,7 +176,7 @@ impl Change {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct StoredGroup {
-    roster: GroupMetadata,
+    group_metadata: GroupMetadata,
     offsets: BTreeMap<Partition, Committed>,
     pending: PendingTable,
     /// Those that are pending count too.
@@ -205,8 +205,8 @@ pub struct GroupStore {
 impl GroupStore {
     pub fn apply(&mut self, change: Change) {
         match change {
-            Change::Roster(group, roster) => {
-                self.touch(group).roster = roster;
+            Change::Roster(group, group_metadata) => {
+                self.touch(group).group_metadata = group_metadata;
             }
             Change::Offsets(group, offsets) => {
                 let (account, mut added, mut freed) = (self.touch(group), 0, 0);
@@ -265,7 +265,7 @@ impl GroupStore {
     }
 
     pub fn rosters(&self) -> impl Iterator<Item = (&String, &GroupMetadata)> {
-        self.accounts.iter().map(|(group, account)| (group, &account.roster))
+        self.accounts.iter().map(|(group, account)| (group, &account.group_metadata))
     }
 
     pub fn offsets(&self, group: &str) -> Option<&BTreeMap<Partition, Committed>> {
@@ -333,10 +333,10 @@ impl GroupStore {
             if bytes >= PIECE_BYTES {
                 return Piece { changes, next: Some(group.clone()) };
             }
-            let members = account.roster.members.values();
+            let members = account.group_metadata.members.values();
             bytes += members.map(|(profile, share)| profile.weight() + share.len()).sum::<usize>();
             bytes += size_of::<Change>() + group.len() + account.offset_bytes;
-            changes.push(Change::Roster(group.clone(), account.roster.clone()));
+            changes.push(Change::Roster(group.clone(), account.group_metadata.clone()));
             changes.extend(account.founder.and_then(|user| Change::founding(group, user)));
             changes.extend(Change::committing(group, account.offsets.clone()));
             let pending = account.pending.0.iter();

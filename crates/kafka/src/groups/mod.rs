@@ -1,7 +1,7 @@
 //! Consumer groups, under Kafka's classic protocol.
 //!
 //! A group belongs to one data shard, and its coordinator is that shard's leader. [`Coordinator`]
-//! is the whole logic, without I/O. A `seat` runs one, and its `journal` keeps the [`GroupStore`] in
+//! is the whole logic, without I/O. A `coordinator_handle` runs one, and its `journal` keeps the [`GroupStore`] in
 //! the log as a fenced writer, so two coordinators can never both be answering.
 
 mod consumer_protocol;

@@ -33,7 +33,7 @@ impl Scene {
 
     fn offsets(&self) -> Vec<i64> {
         self.coordinator
-            .ledger()
+            .group_store()
             .offsets(GROUP)
             .into_iter()
             .flatten()
@@ -67,11 +67,11 @@ fn a_snapshot_has_them_and_they_count_until_they_are_forgotten() {
     let mut scene = Scene::new();
     scene.send_offsets(1, OUTSIDER, &[(0, 10)]).unwrap();
     let mut rebuilt = GroupStore::default();
-    scene.coordinator.ledger().piece("").changes.into_iter().for_each(|it| rebuilt.apply(it));
-    assert!(rebuilt == *scene.coordinator.ledger() && rebuilt.offset_bytes() > 0);
+    scene.coordinator.group_store().piece("").changes.into_iter().for_each(|it| rebuilt.apply(it));
+    assert!(rebuilt == *scene.coordinator.group_store() && rebuilt.offset_bytes() > 0);
     scene.coordinator.forget_pending(GROUP, id(1));
     scene.coordinator.commit_pending(GROUP, id(1));
-    assert_eq!((scene.offsets(), scene.coordinator.ledger().offset_bytes()), (vec![], 0));
+    assert_eq!((scene.offsets(), scene.coordinator.group_store().offset_bytes()), (vec![], 0));
 
     let too_many = Vec::from_iter((0..30_000).map(|it| (it, 0)));
     assert_eq!(scene.send_offsets(1, OUTSIDER, &too_many), Err(InvalidCommitOffsetSize));

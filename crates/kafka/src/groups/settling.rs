@@ -63,23 +63,30 @@ pub async fn stage_notice(
 pub struct OffsetSettler<'a> {
     pub transactions: &'a Transactions,
     pub client: &'a Client,
-    pub seat: &'a CoordinatorHandle,
+    pub coordinator_handle: &'a CoordinatorHandle,
 }
 
 /// Runs for as long as the coordinator lasts.
 pub(super) async fn keep_settling(
     transactions: Arc<Transactions>,
     client: Client,
-    seat: Arc<CoordinatorHandle>,
+    coordinator_handle: Arc<CoordinatorHandle>,
 ) {
-    let settler = OffsetSettler { transactions: &transactions, client: &client, seat: &seat };
+    let settler = OffsetSettler {
+        transactions: &transactions,
+        client: &client,
+        coordinator_handle: &coordinator_handle,
+    };
     loop {
         sleep(INTERVAL).await;
         match settler.catch_up(None).await {
             Err(NotCoordinator) => return,
-            Ok(Some(last)) if seat.confirm().await.is_ok() => {
+            Ok(Some(last)) if coordinator_handle.confirm().await.is_ok() => {
                 _ = client
-                    .call(seat.shard, Command::Trim(vec![(notices_tag(seat.shard), last)]))
+                    .call(
+                        coordinator_handle.shard,
+                        Command::Trim(vec![(notices_tag(coordinator_handle.shard), last)]),
+                    )
                     .await;
             }
             _ => {}
@@ -91,8 +98,9 @@ impl OffsetSettler<'_> {
     /// Commits the offsets of every transaction that had been published here when this was called, and forgets those
     /// that are over, in one group or in all. Gives the stamp of the last notice, if there are any.
     pub async fn catch_up(&self, group: Option<&str>) -> Result<Option<Stamp>, ResponseError> {
-        let waiting =
-            self.seat.hastily(|coordinator, _| coordinator.ledger().pending_transactions(group))?;
+        let waiting = self
+            .coordinator_handle
+            .hastily(|coordinator, _| coordinator.group_store().pending_transactions(group))?;
         if waiting.is_empty() {
             return Ok(None);
         }
@@ -108,7 +116,7 @@ impl OffsetSettler<'_> {
             .ok()
             .flatten()
             .ok_or(CoordinatorLoadInProgress)?;
-        self.seat.hastily(|coordinator, _| {
+        self.coordinator_handle.hastily(|coordinator, _| {
             notices.iter().for_each(|(group, id)| coordinator.commit_pending(group, *id));
             for (group, id, name) in &waiting {
                 let Some(state) = states.get(name.as_str()) else { continue };
@@ -126,9 +134,10 @@ impl OffsetSettler<'_> {
     }
 
     async fn read_notices(&self) -> Option<(Vec<Notice>, Option<Stamp>)> {
-        let tag = notices_tag(self.seat.shard);
+        let tag = notices_tag(self.coordinator_handle.shard);
         'again: loop {
-            let info = self.client.describe(self.seat.shard, vec![tag]).await.ok()?.pop()?;
+            let info =
+                self.client.describe(self.coordinator_handle.shard, vec![tag]).await.ok()?.pop()?;
             let through = info.last.map(|it| it.stamp).filter(|&it| it > info.trimmed);
             let mut notices = Vec::new();
             if through.is_some() {
@@ -167,7 +176,7 @@ impl OffsetSettler<'_> {
         let began = Instant::now();
         loop {
             let earlier = self
-                .seat
+                .coordinator_handle
                 .hastily(|coordinator, now| coordinator.earlier_transactions(now, group, who))??;
             if earlier.is_empty() {
                 return Ok(());

@@ -56,7 +56,7 @@ fn a_full_shard_refuses_further_offsets_and_still_moves_those_that_it_has() {
         commit(&mut coordinator, &group.to_string(), 1000, 1).err()
     });
     assert_eq!(refusal, Some(InvalidCommitOffsetSize));
-    assert!(coordinator.ledger().offset_bytes() <= MAX_OFFSET_BYTES);
+    assert!(coordinator.group_store().offset_bytes() <= MAX_OFFSET_BYTES);
     assert_eq!(commit(&mut coordinator, "0", 1000, 2), Ok(()));
     for group in 0..1000 {
         assert_eq!(commit(&mut coordinator, &format!("small-{group}"), 3, 1), Ok(()));
@@ -66,7 +66,7 @@ fn a_full_shard_refuses_further_offsets_and_still_moves_those_that_it_has() {
     }
     assert_eq!(commit(&mut coordinator, "new", 1000, 1), Ok(()));
     coordinator.forget_spaces(|space| space == SPACE);
-    assert_eq!(coordinator.ledger().offset_bytes(), 0);
+    assert_eq!(coordinator.group_store().offset_bytes(), 0);
 }
 
 #[test]
@@ -76,7 +76,7 @@ fn the_log_from_a_snapshots_first_piece_on_rebuilds_groups_that_changed_between_
         commit(&mut coordinator, group, 600, 1).unwrap();
     }
     coordinator.take_changes();
-    let first = coordinator.ledger().piece("");
+    let first = coordinator.group_store().piece("");
     assert_eq!(first.next.as_deref(), Some("d"));
     for group in ["a", "b", "e", "h"] {
         commit(&mut coordinator, group, 2, 2).unwrap();
@@ -85,13 +85,13 @@ fn the_log_from_a_snapshots_first_piece_on_rebuilds_groups_that_changed_between_
         coordinator.delete(NOW, group).unwrap();
     }
     let (mut log, mut next) = ([first.changes, coordinator.take_changes()].concat(), first.next);
-    while let Some(piece) = next.map(|group| coordinator.ledger().piece(&group)) {
+    while let Some(piece) = next.map(|group| coordinator.group_store().piece(&group)) {
         log.extend(piece.changes);
         next = piece.next;
     }
     let mut rebuilt = GroupStore::default();
     log.into_iter().for_each(|change| rebuilt.apply(change));
-    assert!(&rebuilt == coordinator.ledger());
+    assert!(&rebuilt == coordinator.group_store());
 }
 
 /// Gives the wait for the group's first generation, unless the newcomer is refused at once.
@@ -169,12 +169,12 @@ fn a_list_of_the_groups_copies_no_members() {
 
 /// The coordinator that takes over from a snapshot.
 fn successor(of: &Coordinator) -> Coordinator {
-    let (mut ledger, mut next) = (GroupStore::default(), Some(String::new()));
-    while let Some(piece) = next.map(|group| of.ledger().piece(&group)) {
-        piece.changes.into_iter().for_each(|change| ledger.apply(change));
+    let (mut group_store, mut next) = (GroupStore::default(), Some(String::new()));
+    while let Some(piece) = next.map(|group| of.group_store().piece(&group)) {
+        piece.changes.into_iter().for_each(|change| group_store.apply(change));
         next = piece.next;
     }
-    Coordinator::resume(NOW, 2, ledger)
+    Coordinator::resume(NOW, 2, group_store)
 }
 
 #[test]
@@ -200,7 +200,7 @@ fn many_users_together_exceed_a_limit_by_a_quarter_at_most() {
         coordinator.take_changes();
         _ = commit_as(user, &mut coordinator, &user.to_string(), 1000, 1);
     }
-    assert!(coordinator.ledger().offset_bytes() <= MAX_OFFSET_BYTES / 4 * 5);
+    assert!(coordinator.group_store().offset_bytes() <= MAX_OFFSET_BYTES / 4 * 5);
 }
 
 #[test]
@@ -219,7 +219,7 @@ fn a_node_that_leads_many_shards_holds_no_more_for_groups_than_one_that_leads_fo
             }
             (groups, member_bytes) = (groups + 1, member_bytes + it.member_bytes_of(&group));
         }
-        let held = [groups, it.ledger().offset_bytes(), member_bytes].map(|it| it * shards);
+        let held = [groups, it.group_store().offset_bytes(), member_bytes].map(|it| it * shards);
         let limits = [MAX_GROUPS, MAX_OFFSET_BYTES, MAX_MEMBER_BYTES].map(|it| it * 4);
         let is_near = |(&held, limit)| (limit / 2..=limit).contains(&held);
         assert!(held.iter().zip(limits).all(is_near), "{shards} shards hold {held:?}");
@@ -255,7 +255,7 @@ fn groups_that_only_a_pause_has_aged_are_kept_but_do_not_shut_newcomers_out() {
         (0..).take_while(fits).count()
     };
     let take_over = |it: &Coordinator, logged| {
-        let mut next = Coordinator::resume(NOW, 1, it.ledger().clone()).among(64);
+        let mut next = Coordinator::resume(NOW, 1, it.group_store().clone()).among(64);
         next.handle_moment(NOW, Moment { uptime: Duration::ZERO, logged });
         next
     };
@@ -265,7 +265,7 @@ fn groups_that_only_a_pause_has_aged_are_kept_but_do_not_shut_newcomers_out() {
         it = take_over(&it, weeks * OFFSET_RETENTION);
         assert_eq!(fill(&mut it, &weeks.to_string()), newcomers, "after {weeks} weeks");
     }
-    assert!((0..limit).all(|number| it.ledger().offsets(&format!("old-{number}")).is_some()));
+    assert!((0..limit).all(|number| it.group_store().offsets(&format!("old-{number}")).is_some()));
 }
 
 const SMALL_NODE_BYTES: usize = 1536 << 20;
@@ -295,7 +295,7 @@ fn a_small_node_holds_no_more_offsets_for_64_shards_than_for_four() {
 fn a_small_node_keeps_and_moves_the_offsets_that_a_larger_one_accepted() {
     let mut large = Coordinator::resume(NOW, 1, GroupStore::default()).among(64);
     let groups = fill_with_groups(&mut large, 10);
-    let mut small = Coordinator::resume(NOW, 2, large.ledger().clone()).among(64);
+    let mut small = Coordinator::resume(NOW, 2, large.group_store().clone()).among(64);
     small.handle_catalog(&Catalog::default(), NodeMemory::new(0));
     for group in 0..groups {
         small.take_changes();

@@ -100,7 +100,7 @@ impl Scene {
     }
 
     fn offset(&self) -> Option<i64> {
-        self.coordinator.ledger().offsets(GROUP)?.values().next().map(|it| it.offset)
+        self.coordinator.group_store().offsets(GROUP)?.values().next().map(|it| it.offset)
     }
 
     fn wait(&mut self, time: Duration) {
@@ -116,9 +116,9 @@ impl Scene {
 
     pub(super) fn fail_over(&mut self) {
         self.log.extend(self.coordinator.take_changes());
-        let mut ledger = GroupStore::default();
-        self.log.iter().for_each(|change| ledger.apply(change.clone()));
-        self.coordinator = Coordinator::resume(self.now, 2, ledger);
+        let mut group_store = GroupStore::default();
+        self.log.iter().for_each(|change| group_store.apply(change.clone()));
+        self.coordinator = Coordinator::resume(self.now, 2, group_store);
     }
 
     /// The same on a shard whose offsets have jumped, at this time of its clock.
@@ -248,11 +248,11 @@ fn a_snapshot_gives_the_same_ledger_with_or_without_what_came_before() {
     scene.coordinator.delete(scene.now, "gone").unwrap();
     scene.log.extend(scene.coordinator.take_changes());
     let (snapshot, expected) =
-        (scene.coordinator.ledger().piece("").changes, scene.coordinator.ledger());
+        (scene.coordinator.group_store().piece("").changes, scene.coordinator.group_store());
     for log in [[scene.log, snapshot.clone()].concat(), snapshot] {
-        let mut ledger = GroupStore::default();
-        log.into_iter().for_each(|change| ledger.apply(change));
-        assert_eq!(&ledger, expected);
+        let mut group_store = GroupStore::default();
+        log.into_iter().for_each(|change| group_store.apply(change));
+        assert_eq!(&group_store, expected);
     }
 }
 
@@ -264,7 +264,7 @@ fn offsets_lapse_a_week_after_their_group_was_last_used() {
     scene.age(OFFSET_RETENTION);
     assert_eq!(scene.offset(), Some(3));
     scene.age(Duration::from_secs(1));
-    assert_eq!(scene.coordinator.ledger().offsets(GROUP), None::<&BTreeMap<_, _>>);
+    assert_eq!(scene.coordinator.group_store().offsets(GROUP), None::<&BTreeMap<_, _>>);
 }
 
 #[test]
@@ -292,12 +292,12 @@ fn a_commit_starts_the_week_afresh_and_a_takeover_does_not() {
         let mut copy = GroupStore::default();
         scene
             .coordinator
-            .ledger()
+            .group_store()
             .piece("")
             .changes
             .into_iter()
             .for_each(|change| copy.apply(change));
-        assert_eq!(&copy, scene.coordinator.ledger());
+        assert_eq!(&copy, scene.coordinator.group_store());
     }
 }
 
@@ -446,7 +446,7 @@ fn the_next_coordinator_knows_of_a_member_that_outlived_a_restore_until_that_lap
     for _ in 0..2 {
         scene.fail_over_above(restored_floor(), RESTORED_AT);
         assert!(scene.coordinator.may_have_lost_offsets(GROUP));
-        scene.log = scene.coordinator.ledger().piece("").changes;
+        scene.log = scene.coordinator.group_store().piece("").changes;
     }
     scene.wait(Duration::from_secs(3600));
     scene.fail_over_above(restored_floor(), RESTORED_AT);

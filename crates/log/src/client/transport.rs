@@ -45,7 +45,7 @@ pub struct Transport {
     lines: BTreeMap<(NodeId, Route), NodeConnection>,
     last_serial: u64,
     inbox: (mpsc::Sender<TransportEvent>, mpsc::Receiver<TransportEvent>),
-    metronome: TickInterval,
+    tick_interval: TickInterval,
     refusals: RefusalLog,
     dialler: Dialler,
     /// None in a node, which has its topology from the catalog.
@@ -114,7 +114,7 @@ impl Transport {
             lines,
             last_serial: 0,
             inbox,
-            metronome: TickInterval::new(),
+            tick_interval: TickInterval::new(),
             refusals: RefusalLog::default(),
             dialler: Dialler::default(),
             rediscovery: None,
@@ -139,12 +139,12 @@ impl Transport {
     /// Cancel-safe. A caller that is busy should still call it often: it is what moves the bytes.
     pub async fn exchange(&mut self, session: &mut Session) {
         // What was slept through must not count against a request that is sent only now.
-        let ticks = self.metronome.count(|| session.stride());
+        let ticks = self.tick_interval.count(|| session.stride());
         self.pass_ticks(ticks, session);
         self.flush(session);
         let news = tokio::select! {
             biased;
-            () = self.metronome.wait(session.stride()) => None,
+            () = self.tick_interval.wait(session.stride()) => None,
             news = self.inbox.1.recv() => news,
             () = tokio::task::yield_now(), if session.has_events() => None,
         };
@@ -162,7 +162,7 @@ impl Transport {
 
     /// All but the last tick passed before the news came. That one may judge by it.
     fn catch_up(&mut self, first: Option<TransportEvent>, session: &mut Session) {
-        let ticks = self.metronome.count(|| session.stride());
+        let ticks = self.tick_interval.count(|| session.stride());
         self.pass_ticks(ticks.saturating_sub(1), session);
         first.into_iter().for_each(|news| self.pass_on(news, session));
         self.take_news(session);

@@ -66,7 +66,7 @@ impl TaskMetrics {
             .route("/metrics", get(metrics).layer(guard.clone()))
             .route("/metrics/timing", get(async || Metrics::of_timing()).layer(guard))
             .route("/healthz", get(async || Health::default()))
-            .route("/readyz", get(move |board| readiness(board, log)));
+            .route("/readyz", get(move |task_metrics| readiness(task_metrics, log)));
         let site = HttpServer::start(routes.with_state(self))?;
         loop {
             match (listener.accept().await, membership.clone()) {
@@ -117,16 +117,16 @@ async fn admit(
     Ok(next.run(request).await)
 }
 
-async fn readiness(State(board): State<TaskMetrics>, log: Arc<Reachability>) -> Health {
-    let is_cut_off = !log.can_reach(&board.changelogs()).await;
-    let rows = board.rows().into_iter();
+async fn readiness(State(task_metrics): State<TaskMetrics>, log: Arc<Reachability>) -> Health {
+    let is_cut_off = !log.can_reach(&task_metrics.changelogs()).await;
+    let rows = task_metrics.rows().into_iter();
     let unready = rows.filter(|it| !matches!(it.report.phase, Phase::Running | Phase::Following));
     let problems = unready.map(|it| format!("{} {}: {}", it.job, it.task, it.phase()));
     Health(problems.chain(is_cut_off.then(|| "the log does not answer".into())).collect())
 }
 
-async fn metrics(State(board): State<TaskMetrics>) -> Metrics {
-    let (rows, mut page) = (board.rows(), Metrics::of_this_process());
+async fn metrics(State(task_metrics): State<TaskMetrics>) -> Metrics {
+    let (rows, mut page) = (task_metrics.rows(), Metrics::of_this_process());
     let mut phases = BTreeMap::<Labels, f64>::new();
     for row in &rows {
         *phases.entry(vec![("name", row.job.clone()), ("phase", row.phase())]).or_default() += 1.0;

@@ -97,7 +97,7 @@ impl WorkerArgs {
             Some(at) => Some(TcpListener::bind(at).await.context(format!("listening on {at}"))?),
             None => None,
         };
-        let (board, listening) =
+        let (task_metrics, listening) =
             (TaskMetrics::default(), listener.as_ref().map(TcpListener::local_addr));
         let listening = listening.transpose()?.filter(|it| !it.ip().is_unspecified());
         let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
@@ -123,9 +123,9 @@ impl WorkerArgs {
         );
         let connectors = ConnectorThreads::new(self.connectors, cluster.clone(), reports.clone());
         let run = {
-            let (cluster, definitions, board, gauge) =
-                (cluster.clone(), definitions.to_vec(), board.clone(), gauge.clone());
-            move |Launch { runtime, duties, pulse }| {
+            let (cluster, definitions, task_metrics, gauge) =
+                (cluster.clone(), definitions.to_vec(), task_metrics.clone(), gauge.clone());
+            move |Launch { runtime, duties, progress_counter }| {
                 // A priority belongs to one thread, so the attendant keeps its own.
                 if let Err(error) = rustix::process::nice(self.nice.into()) {
                     tracing::warn!(%error, "cannot lower a thread's priority");
@@ -135,9 +135,17 @@ impl WorkerArgs {
                 }
                 let cache = Box::new(UnnamedFile::new(folder.clone()));
                 let memory = Memory::new(gauge.budget.clone(), cache, Sizes::USUAL, rand::random());
-                let worker = Worker::new(&definitions).on_real_thread(pulse).with_memory(memory);
+                let worker =
+                    Worker::new(&definitions).on_real_thread(progress_counter).with_memory(memory);
                 let (reports, account) = (reports.clone(), ThreadBudget::new(gauge.clone()));
-                runtime.block_on(drive(&cluster, worker, duties, reports, board.clone(), account));
+                runtime.block_on(drive(
+                    &cluster,
+                    worker,
+                    duties,
+                    reports,
+                    task_metrics.clone(),
+                    account,
+                ));
             }
         };
         let watchdog = Watchdog::start(threads, run)?;
@@ -146,7 +154,7 @@ impl WorkerArgs {
         let (duties, news) = watch::channel(AssignedTasks::default());
         let (hangs, all_hangs) = watch::channel(BTreeMap::new());
         let nodes = cluster.clone();
-        let serve = async { Some(board.clone().serve(listener?, nodes, membership).await) };
+        let serve = async { Some(task_metrics.clone().serve(listener?, nodes, membership).await) };
         let mut terminate = signal(SignalKind::terminate())?;
         let stop = async {
             terminate.recv().await;
@@ -156,7 +164,7 @@ impl WorkerArgs {
             Some(Err(error)) = serve => Err(error.into()),
             () = WorkerSession::attend(cluster, worker, duties, all_reports, all_hangs, stop) => Ok(()),
             failure = gauge.watch() => failure,
-            failure = watchdog.watch(news, hangs, board.clone(), connectors) => failure,
+            failure = watchdog.watch(news, hangs, task_metrics.clone(), connectors) => failure,
         }
     }
 }
@@ -166,7 +174,7 @@ async fn drive(
     mut worker: Worker,
     mut duties: watch::Receiver<AssignedTasks>,
     reports: Reports,
-    board: TaskMetrics,
+    task_metrics: TaskMetrics,
     mut account: ThreadBudget,
 ) {
     let (mut transport, mut session) = loop {
@@ -200,7 +208,7 @@ async fn drive(
         {
             let (task, mut report) = worker.poll_report().expect("it has one");
             report.memory_bytes = account.share(report.memory_bytes);
-            board.post(task, &report);
+            task_metrics.post(task, &report);
             permit.send((task, report));
         }
         if alarm.deadline() != start + worker.next_alarm() {

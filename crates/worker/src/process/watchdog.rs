@@ -37,7 +37,7 @@ pub(crate) struct Launch {
     pub runtime: Runtime,
     /// It closes when the thread should end.
     pub duties: watch::Receiver<AssignedTasks>,
-    pub pulse: Arc<ProgressCounter>,
+    pub progress_counter: Arc<ProgressCounter>,
 }
 
 struct Thread {
@@ -45,7 +45,7 @@ struct Thread {
     runtime: Handle,
     handle: JoinHandle<()>,
     kernel_id: Arc<OnceLock<Pid>>,
-    pulse: Arc<ProgressCounter>,
+    progress_counter: Arc<ProgressCounter>,
     progress: ProgressWatch,
     stuck: Duration,
     /// Its processor time when it was last found stuck.
@@ -75,7 +75,7 @@ impl<Run: Fn(Launch) + Clone + Send + 'static> Watchdog<Run> {
         mut self,
         mut duties: watch::Receiver<AssignedTasks>,
         hangs: watch::Sender<BTreeMap<TaskId, Hang>>,
-        board: TaskMetrics,
+        task_metrics: TaskMetrics,
         mut connectors: ConnectorThreads,
     ) -> anyhow::Result<()> {
         let (mut samples, mut has_tasks) = (interval(PERIOD), false);
@@ -89,7 +89,7 @@ impl<Run: Fn(Launch) + Clone + Send + 'static> Watchdog<Run> {
             };
             if has_news {
                 let mut duties = duties.borrow_and_update().clone();
-                board.assign(&duties);
+                task_metrics.assign(&duties);
                 connectors.take_own(&mut duties)?;
                 has_tasks = !duties.tasks.is_empty();
                 self.supervisor.assign(duties);
@@ -120,7 +120,7 @@ impl<Run: Fn(Launch) + Clone + Send + 'static> Watchdog<Run> {
         let shares = self.supervisor.shares();
         for (id, thread) in self.threads.extract_if(.., |id, _| !shares.contains_key(id)) {
             if thread.stuck > PERIOD {
-                let (thread_id, task) = (id.0, thread.pulse.read().1);
+                let (thread_id, task) = (id.0, thread.progress_counter.read().1);
                 tracing::error!(thread_id, ?task, "abandoning a thread that hangs");
                 // It may be spinning, and should then have only cores that nothing else wants.
                 let lower = |&id| rustix::process::setpriority_process(Some(id), 19);
@@ -141,8 +141,13 @@ impl<Run: Fn(Launch) + Clone + Send + 'static> Watchdog<Run> {
 impl Thread {
     fn spawn(id: ThreadId, run: impl FnOnce(Launch) + Send + 'static) -> io::Result<Self> {
         let (duties, news) = watch::channel(AssignedTasks::default());
-        let (pulse, kernel_id) = (Arc::<ProgressCounter>::default(), Arc::<OnceLock<_>>::default());
-        let launch = Launch { runtime: runtime()?, duties: news, pulse: pulse.clone() };
+        let (progress_counter, kernel_id) =
+            (Arc::<ProgressCounter>::default(), Arc::<OnceLock<_>>::default());
+        let launch = Launch {
+            runtime: runtime()?,
+            duties: news,
+            progress_counter: progress_counter.clone(),
+        };
         let (runtime, own_id) = (launch.runtime.handle().clone(), kernel_id.clone());
         let handle =
             std::thread::Builder::new().name(format!("tasks-{}", id.0)).spawn(move || {
@@ -152,18 +157,18 @@ impl Thread {
                 run(launch);
             })?;
         let (progress, stuck, used) = (ProgressWatch::default(), Duration::ZERO, None);
-        Ok(Self { duties, runtime, handle, kernel_id, pulse, progress, stuck, used })
+        Ok(Self { duties, runtime, handle, kernel_id, progress_counter, progress, stuck, used })
     }
 
     /// Brings `stuck` up to date, and gives the task whose turn it is.
     fn sample(&mut self) -> Option<TaskId> {
-        let (count, task) = self.pulse.read();
+        let (count, task) = self.progress_counter.read();
         if self.progress.has_advanced(count, PERIOD) {
             (self.stuck, self.used) = (Duration::ZERO, None);
         } else if self.stuck.is_zero() {
             // It may only be idle, or waiting for the log. If so, it will run this.
-            let pulse = self.pulse.clone();
-            self.runtime.spawn(async move { pulse.note(None) });
+            let progress_counter = self.progress_counter.clone();
+            self.runtime.spawn(async move { progress_counter.note(None) });
             (self.stuck, self.used) = (PERIOD, task.and_then(|_| Some(self.usage()?.1)));
         } else {
             self.stuck += match self.usage() {

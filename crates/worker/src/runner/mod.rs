@@ -51,7 +51,7 @@ const REPLACED_PAUSE: Duration = Duration::from_secs(2);
 /// What a job's tasks are made from, or why they cannot be.
 pub(super) type TaskFactory = Result<(Definition, Rc<PlannedJob>), String>;
 
-pub(super) fn recipe(definitions: &[Definition], job: &Arc<Job>) -> TaskFactory {
+pub(super) fn task_factory(definitions: &[Definition], job: &Arc<Job>) -> TaskFactory {
     let code = &job.plan.release.code;
     let definition = Definition::find(definitions, &code.kind, Some(code.version));
     let definition = definition.ok_or(format!("this worker cannot run {code}"))?;
@@ -75,7 +75,7 @@ enum State {
 }
 
 pub(super) struct Runner {
-    recipe: TaskFactory,
+    task_factory: TaskFactory,
     /// What the recipe was made from.
     job: Arc<Job>,
     duty: AssignedTask,
@@ -127,14 +127,14 @@ pub(super) struct Runner {
 
 impl Runner {
     pub fn new(
-        recipe: TaskFactory,
+        task_factory: TaskFactory,
         job: Arc<Job>,
         revision: u32,
         duty: AssignedTask,
         memory: Memory,
     ) -> Self {
         Self {
-            recipe,
+            task_factory,
             job,
             duty,
             state: State::Waiting(Duration::ZERO),
@@ -232,9 +232,9 @@ impl Runner {
             (state, _) => {
                 self.state = state;
                 self.stop(link);
-                let (recipe, memory) = (self.recipe.clone(), self.memory.clone());
+                let (task_factory, memory) = (self.task_factory.clone(), self.memory.clone());
                 let mut fresh =
-                    Self::new(recipe, self.job.clone(), self.report.revision, duty, memory);
+                    Self::new(task_factory, self.job.clone(), self.report.revision, duty, memory);
                 if self.report.doubted_claim.is_some() && duty != AssignedTask::Standby {
                     fresh.inherit_failure(self);
                 }
@@ -494,7 +494,7 @@ impl Runner {
     }
 
     fn start(&mut self, now: Duration, link: &mut TaskSession<'_>) -> Result<(), TaskError> {
-        let mut task = match self.recipe.clone() {
+        let mut task = match self.task_factory.clone() {
             Ok((definition, planned)) => Task::new(&definition, planned, link.task.index)?,
             Err(reason) => {
                 self.fail(now, link, reason);

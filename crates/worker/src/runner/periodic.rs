@@ -32,7 +32,7 @@ impl Runner {
     }
 
     /// Gives the janitor this task's chores. One that has done nothing has none.
-    pub fn sweep(&mut self, now: Duration, id: TaskId, janitor: &mut LogMaintenance) {
+    pub fn sweep(&mut self, now: Duration, id: TaskId, log_maintenance: &mut LogMaintenance) {
         if let Some(task) = &mut self.task {
             task.spill();
             self.report.memory_bytes = task.memory_bytes();
@@ -43,28 +43,28 @@ impl Runner {
         }
         let counted = self.report.records;
         task.count(now, &mut self.report);
-        janitor.note_work(self.report.records.saturating_sub(counted));
+        log_maintenance.note_work(self.report.records.saturating_sub(counted));
         let pins = task.sweep();
         if pins.is_some() || self.report.lag > 0 || task.has_backlog() {
             let is_behind = self.report.lag > 0 && task.has_backlog();
             let last_read = task.last_read();
             for (input, _) in task.record_offsets() {
                 let stamp = last_read.get(&input).copied().unwrap_or_default();
-                janitor.measure(id, input, Seen { stamp, at: now }, is_behind);
+                log_maintenance.measure(id, input, Seen { stamp, at: now }, is_behind);
             }
             let watermark = task.watermark();
             self.report.watermark_ms =
                 watermark.as_ref().map(|it| it.0).filter(|&it| it > Time::MIN);
             self.report.held_by = watermark.and_then(|it| it.1);
         }
-        pins.into_iter().for_each(|pins| janitor.pin(pins));
+        pins.into_iter().for_each(|pins| log_maintenance.pin(pins));
         self.report_handover();
     }
 
     /// Has the changelog trimmed for earlier instances, if the marker that was just saved allows it.
-    pub fn trim_inherited(&mut self, janitor: &mut LogMaintenance, session: &mut Session) {
+    pub fn trim_inherited(&mut self, log_maintenance: &mut LogMaintenance, session: &mut Session) {
         if let Some(trim) = self.task.as_mut().and_then(Task::poll_inherited_trim) {
-            janitor.trim_now(trim, session);
+            log_maintenance.trim_now(trim, session);
         }
     }
 

@@ -28,7 +28,7 @@ pub type Offsets = BTreeMap<Partition, Committed>;
 pub struct Lookup<'a> {
     group: &'a str,
     wanted: Option<&'a Wanted>,
-    seat: Arc<CoordinatorHandle>,
+    coordinator_handle: Arc<CoordinatorHandle>,
     doubted: BTreeSet<u32>,
     /// About how much it will copy, besides what is in proportion to the request.
     pub bytes: usize,
@@ -40,17 +40,17 @@ impl<'a> Lookup<'a> {
         group: &'a str,
         wanted: Option<&'a Wanted>,
     ) -> Result<Self, ResponseError> {
-        let seat = call.caller.seat(group)?;
-        call.broker.offset_settler(&seat).catch_up(Some(group)).await?;
-        let spaces = spaces_to_check(call, &seat, group, wanted)?;
+        let coordinator_handle = call.caller.coordinator_handle(group)?;
+        call.broker.offset_settler(&coordinator_handle).catch_up(Some(group)).await?;
+        let spaces = spaces_to_check(call, &coordinator_handle, group, wanted)?;
         let doubted = doubted_spaces(call, group, spaces).await?;
-        let bytes = seat.hastily(|coordinator, _| match wanted {
-            None => coordinator.ledger().offset_bytes_of(group),
-            Some(wanted) => {
-                named(coordinator.ledger(), group, wanted).map(|(_, it)| it.metadata.len()).sum()
-            }
+        let bytes = coordinator_handle.hastily(|coordinator, _| match wanted {
+            None => coordinator.group_store().offset_bytes_of(group),
+            Some(wanted) => named(coordinator.group_store(), group, wanted)
+                .map(|(_, it)| it.metadata.len())
+                .sum(),
         })?;
-        Ok(Self { group, wanted, seat, doubted, bytes })
+        Ok(Self { group, wanted, coordinator_handle, doubted, bytes })
     }
 
     /// Copies the offsets, and has them confirmed by the deadline. Offsets in a deleted stream do not
@@ -60,28 +60,28 @@ impl<'a> Lookup<'a> {
         call: &RequestContext<'_>,
         deadline: Option<Instant>,
     ) -> Result<(Offsets, BTreeSet<Partition>), ResponseError> {
-        let Self { group, wanted, seat, doubted, .. } = self;
+        let Self { group, wanted, coordinator_handle, doubted, .. } = self;
         // These are taken first, so that a commit in between leaves no old offset that passes for stable.
-        let unstable = seat.hastily(|coordinator, _| {
+        let unstable = coordinator_handle.hastily(|coordinator, _| {
             BTreeSet::from_iter(
                 coordinator
-                    .ledger()
+                    .group_store()
                     .pending(group)
                     .into_iter()
                     .flat_map(|it| it.unstable().cloned()),
             )
         })?;
-        let mut offsets = seat.hastily(|coordinator, _| match wanted {
-            None => coordinator.ledger().offsets(group).cloned().unwrap_or_default(),
-            Some(wanted) => named(coordinator.ledger(), group, wanted)
+        let mut offsets = coordinator_handle.hastily(|coordinator, _| match wanted {
+            None => coordinator.group_store().offsets(group).cloned().unwrap_or_default(),
+            Some(wanted) => named(coordinator.group_store(), group, wanted)
                 .map(|(partition, it)| (partition.clone(), it.clone()))
                 .collect(),
         })?;
         match deadline {
-            Some(at) => {
-                timeout_at(at, seat.confirm()).await.or(Err(CoordinatorLoadInProgress))??
-            }
-            None => seat.confirm().await?,
+            Some(at) => timeout_at(at, coordinator_handle.confirm())
+                .await
+                .or(Err(CoordinatorLoadInProgress))??,
+            None => coordinator_handle.confirm().await?,
         }
         let catalog = call.broker.catalog();
         offsets.retain(|(topic, _), committed| {
@@ -91,12 +91,13 @@ impl<'a> Lookup<'a> {
             return Err(CoordinatorLoadInProgress);
         }
         if let Some(wanted) = wanted
-            && seat.hastily(|coordinator, _| coordinator.may_have_lost_offsets(group))?
+            && coordinator_handle
+                .hastily(|coordinator, _| coordinator.may_have_lost_offsets(group))?
         {
             add_starts(call, wanted, &mut offsets).await.ok_or(CoordinatorLoadInProgress)?;
         }
         if call.caller.library.lock().checks_offsets_against_the_end() {
-            let floor = seat.hastily(|coordinator, _| coordinator.offset_floor())?;
+            let floor = coordinator_handle.hastily(|coordinator, _| coordinator.offset_floor())?;
             // A shard that is down must not keep the group from its other partitions.
             drop(timeout(REWIND_PATIENCE, rewind_from_last_gaps(call, floor, &mut offsets)).await);
         }
@@ -152,19 +153,19 @@ async fn add_starts(
 /// The spaces that the wanted offsets are in, or that a commit might put them in meanwhile.
 fn spaces_to_check(
     call: &RequestContext<'_>,
-    seat: &CoordinatorHandle,
+    coordinator_handle: &CoordinatorHandle,
     group: &str,
     wanted: Option<&Wanted>,
 ) -> Result<BTreeSet<u32>, ResponseError> {
     let catalog = call.broker.catalog();
-    let mut spaces: BTreeSet<_> = seat.hastily(|coordinator, _| {
-        let ledger = coordinator.ledger();
+    let mut spaces: BTreeSet<_> = coordinator_handle.hastily(|coordinator, _| {
+        let group_store = coordinator.group_store();
         let space_of = |((topic, _), it): (&Partition, &Committed)| {
             call.caller.may_see(topic).then_some(it.space)
         };
         match wanted {
-            None => ledger.offsets(group).into_iter().flatten().filter_map(space_of).collect(),
-            Some(wanted) => named(ledger, group, wanted).filter_map(space_of).collect(),
+            None => group_store.offsets(group).into_iter().flatten().filter_map(space_of).collect(),
+            Some(wanted) => named(group_store, group, wanted).filter_map(space_of).collect(),
         }
     })?;
     let topics = wanted.into_iter().flat_map(Wanted::keys);
@@ -175,11 +176,11 @@ fn spaces_to_check(
 
 /// Those of the wanted offsets that the group has.
 fn named<'a>(
-    ledger: &'a GroupStore,
+    group_store: &'a GroupStore,
     group: &str,
     wanted: &'a Wanted,
 ) -> impl Iterator<Item = (&'a Partition, &'a Committed)> + use<'a> {
-    let stored = ledger.offsets(group);
+    let stored = group_store.offsets(group);
     wanted.iter().flat_map(move |(topic, partitions)| {
         let mut key = (topic.to_string(), 0);
         partitions.iter().filter_map(move |&partition| {

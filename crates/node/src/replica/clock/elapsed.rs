@@ -94,8 +94,8 @@ mod tests {
             wall_ns: (second + wall) * 1_000_000_000,
             running: Duration::from_secs(second),
         };
-        let stopwatch = ElapsedTime::start(dials((0, (0, 0))));
-        (1..).zip(leads).map(dials).fold(stopwatch, ElapsedTime::at)
+        let elapsed_time = ElapsedTime::start(dials((0, (0, 0))));
+        (1..).zip(leads).map(dials).fold(elapsed_time, ElapsedTime::at)
     }
 
     fn count(leads: impl IntoIterator<Item = (u64, u64)>) -> u64 {
@@ -110,16 +110,16 @@ mod tests {
             let time = Duration::from_secs(2 * real_second);
             ClockSample { monotonic: time, wall_ns: time.as_nanos() as u64, running: time }
         };
-        let stopwatch = (1..=100).map(dials).fold(ElapsedTime::start(dials(0)), ElapsedTime::at);
-        let aged_ns = stopwatch.elapsed_ns - stopwatch.paused_ns;
+        let elapsed_time = (1..=100).map(dials).fold(ElapsedTime::start(dials(0)), ElapsedTime::at);
+        let aged_ns = elapsed_time.elapsed_ns - elapsed_time.paused_ns;
         assert!(aged_ns <= 100_000_000_000, "records age by more than has passed");
     }
 
     #[test]
     fn a_leap_of_both_clocks_is_a_pause_in_whichever_order_they_make_it() {
         for first in [(WEEK, 0), (0, WEEK), (WEEK, WEEK)] {
-            let stopwatch = run([first, (WEEK, WEEK), (WEEK, WEEK)]);
-            assert_eq!(stopwatch.paused_ns, WEEK * 1_000_000_000);
+            let elapsed_time = run([first, (WEEK, WEEK), (WEEK, WEEK)]);
+            assert_eq!(elapsed_time.paused_ns, WEEK * 1_000_000_000);
         }
         assert_eq!(run((1..=100).map(|second| (0, second % 2 * 2))).paused_ns, 0);
         assert!(run([(WEEK, 0); 100]).paused_ns <= 11_000_000_000);
@@ -130,12 +130,15 @@ mod tests {
         let leaps = [(0, 0), (4, 0), (WEEK, 0), (0, 4), (0, WEEK), (0, WEEK.wrapping_neg())];
         for number in 0..leaps.len().pow(5) {
             let mut lead = (0, 5 * WEEK);
-            let stopwatch = run((0..5).flat_map(|at| {
+            let elapsed_time = run((0..5).flat_map(|at| {
                 let (monotonic, wall) = leaps[number / leaps.len().pow(at) % leaps.len()];
                 lead = (lead.0 + monotonic, lead.1.wrapping_add(wall));
                 [lead; 4]
             }));
-            assert!(stopwatch.elapsed_ns - stopwatch.paused_ns <= 20_000_000_000, "run {number}");
+            assert!(
+                elapsed_time.elapsed_ns - elapsed_time.paused_ns <= 20_000_000_000,
+                "run {number}"
+            );
         }
     }
 

@@ -38,7 +38,7 @@ pub(crate) struct ClockReader {
     /// The time between the shard's last proposal and the start of this term.
     gap_ns: u64,
     /// Counts from this term's last proposal, if it has had one.
-    stopwatch: Option<ElapsedTime>,
+    elapsed_time: Option<ElapsedTime>,
     /// The wall clock at that proposal.
     proposed_wall_ns: u64,
     /// Whether a reading should be proposed even if there is nothing else.
@@ -62,16 +62,16 @@ impl ClockReader {
     ) -> (ClockSample, Option<ElapsedTime>) {
         let wall_ns = cx.trusted_time_ns(shard, clock.logged_ms());
         let now = ClockSample { monotonic: cx.time(), wall_ns, running: cx.running_time() };
-        (now, self.stopwatch.map(|stopwatch| stopwatch.at(now)))
+        (now, self.elapsed_time.map(|elapsed_time| elapsed_time.at(now)))
     }
 
     /// The reading for a proposal that is made now, and the stamp that it should start above.
     pub fn take(&mut self, shard: ShardId, clock: &Clock, cx: &Context) -> (ClockReading, Stamp) {
-        let (now, mut stopwatch) = self.read(shard, clock, cx);
-        let elapsed_ns = stopwatch.as_mut().map(|it| std::mem::take(&mut it.elapsed_ns));
+        let (now, mut elapsed_time) = self.read(shard, clock, cx);
+        let elapsed_ns = elapsed_time.as_mut().map(|it| std::mem::take(&mut it.elapsed_ns));
         let paused_ns =
-            stopwatch.as_mut().map_or(self.gap_ns, |it| std::mem::take(&mut it.paused_ns));
-        self.stopwatch = stopwatch.or(Some(ElapsedTime::start(now)));
+            elapsed_time.as_mut().map_or(self.gap_ns, |it| std::mem::take(&mut it.paused_ns));
+        self.elapsed_time = elapsed_time.or(Some(ElapsedTime::start(now)));
         (self.proposed_wall_ns, self.is_due) = (now.wall_ns, false);
         let reading = ClockReading { wall_ns: now.wall_ns, elapsed_ns, paused_ns };
         (reading, self.stamp_at(reading, clock))
@@ -79,9 +79,9 @@ impl ClockReader {
 
     /// The present as a stamp. Stamps never go back, so they must not follow implausible clocks.
     pub fn stamp(&self, shard: ShardId, clock: &Clock, cx: &Context) -> Stamp {
-        let (ClockSample { wall_ns, .. }, stopwatch) = self.read(shard, clock, cx);
-        let elapsed_ns = stopwatch.map(|it| it.elapsed_ns);
-        let paused_ns = stopwatch.map_or(0, |it| it.paused_ns);
+        let (ClockSample { wall_ns, .. }, elapsed_time) = self.read(shard, clock, cx);
+        let elapsed_ns = elapsed_time.map(|it| it.elapsed_ns);
+        let paused_ns = elapsed_time.map_or(0, |it| it.paused_ns);
         self.stamp_at(ClockReading { wall_ns, elapsed_ns, paused_ns }, clock)
     }
 
@@ -90,9 +90,9 @@ impl ClockReader {
     }
 
     pub fn handle_tick(&mut self, shard: ShardId, clock: &Clock, cx: &Context) {
-        let (now, stopwatch) = self.read(shard, clock, cx);
-        self.stopwatch = stopwatch;
-        self.is_due = stopwatch.is_none_or(|ElapsedTime { elapsed_ns, .. }| {
+        let (now, elapsed_time) = self.read(shard, clock, cx);
+        self.elapsed_time = elapsed_time;
+        self.is_due = elapsed_time.is_none_or(|ElapsedTime { elapsed_ns, .. }| {
             let step_ns = now.wall_ns.abs_diff(self.proposed_wall_ns.saturating_add(elapsed_ns));
             Duration::from_nanos(elapsed_ns) >= IDLE_INTERVAL
                 || Duration::from_nanos(step_ns) > STEP

@@ -182,11 +182,11 @@ impl Replica {
     pub fn handle_read(
         &mut self,
         ticket: StoreReadId,
-        errand: ReadPurpose,
+        read_purpose: ReadPurpose,
         event: Event,
         cx: &mut Context,
     ) {
-        match (errand, event) {
+        match (read_purpose, event) {
             (ReadPurpose::Page(asker), Event::Read { result, .. }) => {
                 let result = result.and_then(|page| self.refuse_holes(page, cx));
                 self.subscriptions.handle_page(asker, ticket, result, cx);

@@ -47,7 +47,7 @@ struct Subscriber {
     credit_bytes: i64,
     /// Everything at or below this has been sent, or is in `news`.
     cursor: Stamp,
-    pace: Pace,
+    progress: ReadProgress,
     /// Slices from applied entries, not sent yet.
     live: PackedSlices,
     /// The credit that they took.
@@ -74,7 +74,7 @@ struct Share {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Pace {
+enum ReadProgress {
     Live,
     Behind,
     /// The store is reading up to this stamp, and `live` gathers what follows. If the read gets
@@ -115,7 +115,7 @@ impl Subscriptions {
             through: wish.through,
             leader_only: wish.leader_only,
             credit_bytes: 0,
-            pace: Pace::Behind,
+            progress: ReadProgress::Behind,
             live: PackedSlices::default(),
             live_bytes: 0,
             share: Share::default(),
@@ -189,7 +189,10 @@ impl Subscriptions {
         for (asker, after) in audience.iter() {
             let it = self.subscribers.get_mut(&asker).expect("listeners are subscribers");
             let wanted = between(slices, after, it.through);
-            if !wanted.is_empty() && it.pace != Pace::Behind && it.live_through.is_none() {
+            if !wanted.is_empty()
+                && it.progress != ReadProgress::Behind
+                && it.live_through.is_none()
+            {
                 let (before, has_room) = (it.live_bytes, self.gathered_bytes < MAX_GATHERED_BYTES);
                 it.offer(batch_start, wanted, entry, has_room);
                 self.gathered_bytes += (it.live_bytes - before).max(0);
@@ -239,7 +242,7 @@ impl Subscriptions {
     ) {
         self.reads -= 1;
         let Some(it) = self.subscribers.get_mut(&asker) else { return };
-        let Pace::Reading(awaited, goal) = it.pace else { return };
+        let ReadProgress::Reading(awaited, goal) = it.progress else { return };
         match page {
             _ if ticket != awaited => {}
             Err(ReadFailure::Trimmed(tag)) => self.end(asker, EndReason::Trimmed(tag), cx),
@@ -251,11 +254,11 @@ impl Subscriptions {
                 it.cursor = it.cursor.max(page.through);
                 it.news.get_or_insert_default().slices.append(page.slices.into_iter().collect());
                 if page.through >= goal {
-                    it.pace = Pace::Live;
+                    it.progress = ReadProgress::Live;
                 } else {
                     it.credit_bytes += it.live_bytes;
                     it.take_live();
-                    (it.pace, it.live_through) = (Pace::Behind, None);
+                    (it.progress, it.live_through) = (ReadProgress::Behind, None);
                 }
                 it.fall_due(asker, &mut self.due);
             }
@@ -280,7 +283,11 @@ impl Subscriptions {
             if let Some(delivery) = it.delivery(frontier, state, is_congested) {
                 cx.respond(asker.connection, Response::Deliver(asker.id, delivery));
             }
-            if it.pace == Pace::Behind && it.credit_bytes > 0 && !is_congested && !it.is_hungry {
+            if it.progress == ReadProgress::Behind
+                && it.credit_bytes > 0
+                && !is_congested
+                && !it.is_hungry
+            {
                 it.is_hungry = true;
                 self.hungry.push_back(asker);
             }
@@ -301,12 +308,12 @@ impl Subscriptions {
         }
         it.is_hungry = false;
         // If its connection has filled while it waited its turn, it falls due again on relief.
-        if it.pace == Pace::Behind && !cx.is_congested(asker.connection) {
+        if it.progress == ReadProgress::Behind && !cx.is_congested(asker.connection) {
             let goal = state.last_stamp.min(it.through);
             let max_bytes = (it.credit_bytes.max(1) as usize).min(cx.tuning.page_bytes);
             let ticket = cx.store.read(self.shard, it.unread(state).collect(), goal, max_bytes);
             cx.await_store(ticket, self.shard, ReadPurpose::Page(asker));
-            it.pace = Pace::Reading(ticket, goal);
+            it.progress = ReadProgress::Reading(ticket, goal);
             self.reads += 1;
         }
     }
@@ -367,12 +374,12 @@ impl Subscriber {
         state: &ShardState,
         is_congested: bool,
     ) -> Option<Delivery> {
-        if self.pace == Pace::Behind && self.unread(state).next().is_none() {
-            self.pace = Pace::Live;
+        if self.progress == ReadProgress::Behind && self.unread(state).next().is_none() {
+            self.progress = ReadProgress::Live;
             self.news.get_or_insert_default();
         }
         let mut news = self.news.take().map(|it| *it);
-        if self.pace == Pace::Live {
+        if self.progress == ReadProgress::Live {
             let reached = self.live_through.take();
             self.cursor = self.cursor.max(reached.unwrap_or(frontier));
             if !self.live.is_empty() || reached.is_some() {
@@ -383,7 +390,7 @@ impl Subscriber {
                 }
             }
             if reached.is_some() || is_congested && news.is_some() {
-                self.pace = Pace::Behind;
+                self.progress = ReadProgress::Behind;
             }
         }
         let frontier = self.cursor.min(frontier).min(self.through);
