@@ -64,6 +64,5 @@ Without adjustments, only a click that waits is a byte longer.
 
 ## What is left
 
-- `status` counts an adjustment that the ledger rejects twice among the records that were read.
 - An adjustment's id is remembered for good, in memory. That suits thousands a day, and not a stream of millions.
 - Which of an impression's clicks is charged can depend on timing if they are in different partitions (rule 2), and the charge is dated by that click.

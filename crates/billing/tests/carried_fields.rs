@@ -162,3 +162,13 @@ fn a_held_impression_keeps_its_fields_through_upgrades_archiving_and_a_repartiti
     click(&mut job, 30);
     assert_eq!(job.take::<Value>("charges")[0].get("fields"), None);
 }
+
+#[test]
+fn a_field_whose_name_has_half_of_a_surrogate_pair_is_ignored() {
+    let mut job = start(BILLING, &[("carry", "campaign,site.name")]);
+    let fields = r#""\ud800":1,"campaign":"spring","site":{"\udc00":2,"name":"news"}"#;
+    send(&mut job, "impressions", impression(1, fields).as_bytes());
+    click(&mut job, 1);
+    let carried = json!({"campaign": "spring", "site.name": "news"});
+    assert_eq!(column(&mut job, "charges", "fields"), [carried]);
+}

@@ -102,3 +102,19 @@ fn a_charge_of_version_2_is_explained_without_its_click() {
     it.job.upgrade_with(BILLING, &[]).unwrap();
     assert_eq!(gist(&mut it, "i"), json!([true, true, null]));
 }
+
+#[test]
+fn the_earlier_charge_of_an_id_that_is_used_again_is_listed_but_is_not_the_new_impressions() {
+    let mut it = with_defaults(3);
+    assert_eq!(it.pair("i", START), "charged");
+    [48 * HOUR, HOUR].into_iter().for_each(|ms| it.pass(ms));
+    let (again, charge) = (it.now, |ts| json!({"click_id": "c", "impression_ts": ts}));
+    it.show("i", again);
+    assert_eq!(gist(&mut it, "i"), json!([true, false, null]));
+    assert_eq!(ask(&mut it, "i")["charges"], json!([charge(START)]));
+    it.click("i", again);
+    it.job.run();
+    it.job.crash();
+    assert_eq!(gist(&mut it, "i"), json!([true, true, "c"]));
+    assert_eq!(ask(&mut it, "i")["charges"], json!([charge(START), charge(again)]));
+}

@@ -50,13 +50,18 @@ impl InitialGaps {
     }
 }
 
-/// The parameters that `next` needs in order to keep the first values that `now` has.
-pub(crate) fn to_keep(now: &Release, next: &Release) -> Params {
+/// What `next` needs in order to keep the first values that the parameters of `now` have.
+pub(crate) fn params_to_keep(now: &Release, next: &Release) -> Params {
     let params = next.fixed.iter().filter_map(|(name, value)| {
         let plain = name.strip_prefix(PREFIX)?;
         let first = now.fixed.get(name).or(now.fixed.get(plain))?;
         (first != value).then(|| (name.clone(), first.clone()))
     });
+    params.collect()
+}
+
+/// The same, and for the gaps of its session windows.
+pub(crate) fn to_keep(now: &Release, next: &Release) -> Params {
     let gaps = next.shape.iter().filter_map(|(subject, fact)| {
         let first =
             now.shape.get(subject).filter(|&it| it != fact && fact.starts_with(SESSIONS))?;
@@ -64,7 +69,7 @@ pub(crate) fn to_keep(now: &Release, next: &Release) -> Params {
         let first = humantime::format_duration(Duration::from_millis(ms));
         Some((gap_parameter(subject), first.to_string()))
     });
-    params.chain(gaps).collect()
+    params_to_keep(now, next).into_iter().chain(gaps).collect()
 }
 
 /// The [former defaults](crate::Job::former_default) that a job keeps, if it has the release `now`.

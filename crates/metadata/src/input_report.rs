@@ -1,6 +1,7 @@
 //! What tasks have seen in the streams that they read, as far as it can spoil a job's results.
 
 use serde::{Deserialize, Serialize};
+use tagline_log::FieldSince;
 
 use crate::KeyPlacement;
 
@@ -17,6 +18,9 @@ pub struct InputReport {
     /// The records that could not be decoded, and the events that the job rejected later. After a shuffle,
     /// those count for the job's first input.
     pub rejects: Incidents,
+    /// How many of those a later stage has sent back, so that they are among `events` too.
+    #[serde(with = "FieldSince::<22>")]
+    pub returned_rejects: u64,
     /// The events that were logged over the job's grace after they happened.
     pub late_events: Incidents,
     /// Where producers have lately placed its events, if the job checks that.
@@ -97,6 +101,7 @@ impl InputReport {
         self.events = self.events.saturating_add(other.events);
         self.earliest_event_ms = least(self.earliest_event_ms, other.earliest_event_ms);
         self.rejects.merge(other.rejects);
+        self.returned_rejects = self.returned_rejects.saturating_add(other.returned_rejects);
         self.late_events.merge(other.late_events);
         self.placement = [self.placement, other.placement].into_iter().sum();
         self.is_awaited |= other.is_awaited;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use serde::Deserializer;
+use serde::de::{MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::layout::{Key, Layout, Nested, Pass, Picks, Result, TypeId, Value, deeper};
@@ -35,8 +37,8 @@ impl Layout for Json {
             let mut items = items.into_iter().enumerate();
             items.try_for_each(|(index, item)| visit(Key::Index(index), value(item, of.depth)?))
         } else {
-            let fields: BTreeMap<String, _> =
-                serde_json::from_slice(of.bytes).or(Err(DecodeError::NotJson))?;
+            let mut parser = serde_json::Deserializer::from_slice(of.bytes);
+            let fields = parser.deserialize_map(Fields).or(Err(DecodeError::NotJson))?;
             fields.into_iter().try_for_each(|(name, field)| {
                 visit(Key::Name(pass.arena.alloc_str(&name)), value(field, of.depth)?)
             })
@@ -45,6 +47,25 @@ impl Layout for Json {
 
     fn as_json<'a>(&self, nested: Nested<'a>) -> Option<&'a [u8]> {
         Some(nested.bytes)
+    }
+}
+
+/// Reads an object's fields. It leaves out those whose names have half of a surrogate pair, since no path can name them.
+struct Fields;
+
+impl<'a> Visitor<'a> for Fields {
+    type Value = BTreeMap<String, &'a RawValue>;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(self, mut map: M) -> std::result::Result<Self::Value, M::Error> {
+        let mut fields = BTreeMap::new();
+        while let Some((name, value)) = map.next_entry::<&RawValue, _>()? {
+            fields.extend(serde_json::from_str(name.get()).ok().map(|name| (name, value)));
+        }
+        Ok(fields)
     }
 }
 

@@ -25,7 +25,7 @@ struct Explanation {
     /// Null unless it is held.
     impression: Option<Shown>,
     charged: bool,
-    /// The click of the latest of `charges`, if that is known.
+    /// The click of the latest of `charges` that counts for the impression, if that is known.
     click_id: Option<Packed>,
     /// Those that are remembered. An id has several only if it was used again much later.
     charges: Vec<Charge>,
@@ -71,17 +71,13 @@ struct Reach {
 }
 
 impl<V: Version> Join<V> {
-    /// An impression that is in the index spares the search of one archive, and any that is found narrows that of the other.
+    /// An impression that is in the index spares the search of one archive.
     pub(super) fn prefetch_explanation(&mut self, id: &Id) {
         let Some(key) = Packed::new(id) else { return };
         self.waiting.prefetch(id);
-        self.charges.iter_mut().for_each(|it| it.prefetch(&key));
-        if self.held.try_prefetch(&key)
-            && (self.held.get_held(&key).is_some() || self.held.prefetch_archived(&key, ALL_TIMES))
-        {
-            let ts = self.find_any(&key).map(|it| it.1);
-            let times = self.times_of_charges(ts);
-            self.charges.iter_mut().for_each(|it| _ = it.prefetch_remembered(&key, times.clone()));
+        self.charges.iter_mut().for_each(|it| _ = it.prefetch_remembered(&key, ALL_TIMES));
+        if self.held.try_prefetch(&key) && self.held.get_held(&key).is_none() {
+            self.held.prefetch_archived(&key, ALL_TIMES);
         }
     }
 
@@ -108,10 +104,11 @@ impl<V: Version> Join<V> {
         let found = self.find_any(&key);
         let times = self.times_of_charges(found.as_ref().map(|it| it.1));
         let charges =
-            self.charges.as_mut().map(|it| it.remembered(&key, times)).unwrap_or_default();
+            self.charges.as_mut().map(|it| it.remembered(&key, ALL_TIMES)).unwrap_or_default();
         let charges =
             charges.into_iter().map(|(impression_ts, click_id)| Charge { click_id, impression_ts });
         let charges = Vec::from_iter(charges);
+        let own = charges.iter().rfind(|it| times.contains(&it.impression_ts));
         let (waiting_count, waiting) = self.list_waiting(id);
         let dropped =
             self.held.floor().max(self.old_floors.greatest()).saturating_sub(self.expiry_offset);
@@ -120,13 +117,13 @@ impl<V: Version> Join<V> {
         let mut explanation = Explanation {
             impression_id: id.clone(),
             held: found.is_some(),
-            charged: !charges.is_empty() || found.as_ref().is_some_and(|it| it.0.is_charged()),
+            charged: own.is_some() || found.as_ref().is_some_and(|it| it.0.is_charged()),
             impression: found.map(|(held, ts)| Shown {
                 cpc: held.cpc,
                 advertiser: held.advertiser,
                 ts,
             }),
-            click_id: charges.last().and_then(|it| it.click_id.clone()),
+            click_id: own.and_then(|it| it.click_id.clone()),
             charges,
             waiting_count,
             waiting,
@@ -186,6 +183,10 @@ impl Explanation {
                 })
             ),
         });
+        let others = self.charges.len().saturating_sub(self.charged.into());
+        lines.extend((others > 0).then(|| {
+            format!("Its id was also used for other impressions, of which {others} had a charge.")
+        }));
         lines.extend(self.waiting.iter().map(WaitingClick::sentence));
         let unlisted = self.waiting_count - self.waiting.len() as u64;
         lines.extend(

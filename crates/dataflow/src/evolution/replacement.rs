@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::format;
-use tagline_metadata::{Access, Catalog, Edit, Job, Plan, ReplacementPlan};
+use tagline_metadata::{Access, Catalog, Edit, Job, Plan, Release, ReplacementPlan};
 use tagline_state::schema::facts::{escaped, values_of};
 
 use super::SchemaHistory;
@@ -13,6 +13,7 @@ use super::succession::first_history;
 use crate::api::Definition;
 use crate::error::PlanError;
 use crate::graph::{Graph, SourceNode};
+use crate::initial_values;
 use crate::plan::binding::Binding;
 use crate::plan::carryover::{Carryover, KeptStore};
 use crate::plan::{JobSpec, PlannedJob};
@@ -61,6 +62,7 @@ impl Replacement {
         };
         let old = PlannedJob::new(job.clone().into()).or_else(refuse)?;
         old.bind(old_code).or_else(refuse)?;
+        let spec = &with_initial_values(spec, definition, release)?;
         let graphs = [old_code.build(&release.params)?, definition.build(&spec.job.params)?];
         if graphs[0].span.until != graphs[1].span.until {
             return refuse("the times between which a job reads are set when it first starts");
@@ -80,7 +82,7 @@ impl Replacement {
         let draft = Job { plan: plan.clone(), lineage: Default::default(), ..job.clone() };
         let new = PlannedJob::new(draft.into()).or_else(refuse)?;
         check_forwarding(matching, [&old, &new])?;
-        check_returned_rejects(&graphs, [&old, &new])?;
+        check_returned_rejects(&graphs)?;
         matching.judge_places(&mut verdicts, [&old, &new]);
 
         let reread = reread_tables(matching, &mut verdicts);
@@ -145,17 +147,27 @@ fn check_forwarding(matching: Matching<'_>, jobs: [&PlannedJob; 2]) -> Result<()
 }
 
 /// The same goes for the rejects that later stages have sent back.
-fn check_returned_rejects(graphs: &[Graph; 2], jobs: [&PlannedJob; 2]) -> Result<(), PlanError> {
-    let [was, would_be] = [0, 1].map(|at| {
-        let tag = graphs[at].returned_rejects.as_ref().and(jobs[at].job.returned_rejects());
-        tag.map(|it| it.anchor())
-    });
-    if was.is_none() || was == would_be {
+fn check_returned_rejects([old, new]: &[Graph; 2]) -> Result<(), PlanError> {
+    if old.returned_rejects.is_none() || new.returned_rejects.is_some() {
         return Ok(());
     }
     refuse(
-        "rejects may be on their way back from a later stage, so the new job must keep a call of `reject`, and its first input",
+        "rejects may be on their way back from a later stage, so the new job must keep a call of `reject`",
     )
+}
+
+/// The same with the first values that the state of the release `now` goes by, unless no state is to be kept.
+fn with_initial_values(
+    spec: &ReplacementSpec,
+    definition: &Definition,
+    now: &Release,
+) -> Result<ReplacementSpec, PlanError> {
+    let mut spec = spec.clone();
+    if !spec.reprocesses {
+        let kept = initial_values::params_to_keep(now, &definition.release(&spec.job.params)?);
+        spec.job.params = kept.into_iter().chain(spec.job.params).collect();
+    }
+    Ok(spec)
 }
 
 /// The tables that must be read again, since an operator that starts empty needs all of their records. No operator that

@@ -92,6 +92,7 @@ impl SourceNode {
             events: meter.events.get(),
             earliest_event_ms: (meter.events.get() > 0).then(|| meter.earliest_event.get()),
             rejects: meter.rejects.borrow().report(now, partition, String::clone),
+            returned_rejects: 0,
             placement,
             // A late event does no harm where nothing goes by event time.
             late_events: match self.clock.is_awaited() {
@@ -107,17 +108,22 @@ impl SourceNode {
 
 /// The events that a task has [rejected](crate::Stream::counted_as_rejects) after decoding, by the number of their source.
 #[derive(Default)]
-pub struct RejectedEvents(BTreeMap<usize, Counter<(u32, Rc<str>)>>);
+pub struct RejectedEvents {
+    counters: BTreeMap<usize, Counter<(u32, Rc<str>)>>,
+    /// How many of each source's a later stage has sent back.
+    returned: BTreeMap<usize, u64>,
+}
 
 impl RejectedEvents {
     pub fn note(&mut self, now: Duration, source: usize, detail: Rc<str>) {
-        self.0.entry(source).or_default().note(now, 0, (Incident::NO_PARTITION, detail));
+        self.counters.entry(source).or_default().note(now, 0, (Incident::NO_PARTITION, detail));
     }
 
-    /// The same for a record whose partition and offset are known.
+    /// The same for a record that a later stage has sent back.
     pub fn note_record(&mut self, now: Duration, source: usize, reject: &Reject) {
         let detail = (reject.partition, shortened(&reject.error).into());
-        self.0.entry(source).or_default().note(now, reject.offset, detail);
+        self.counters.entry(source).or_default().note(now, reject.offset, detail);
+        *self.returned.entry(source).or_default() += 1;
     }
 
     pub fn reports(
@@ -125,9 +131,10 @@ impl RejectedEvents {
         now: Duration,
         sources: &[SourceNode],
     ) -> impl Iterator<Item = InputReport> {
-        self.0.iter().map(move |(&source, counter)| InputReport {
+        self.counters.iter().map(move |(&source, counter)| InputReport {
             stream: sources[source].stream.clone(),
             rejects: counter.report(now, counter.detail.0, |it| it.1.to_string()),
+            returned_rejects: self.returned.get(&source).copied().unwrap_or(0),
             ..InputReport::default()
         })
     }

@@ -255,7 +255,8 @@ impl Job {
 
     /// The tag in which its first task gets the records that later steps have rejected. All its generations have the same.
     pub fn returned_rejects(&self) -> Option<Tag> {
-        let anchor = *self.plan.streams.first()?.homes.first()?;
+        let first_home = || self.plan.streams.first()?.homes.first().copied();
+        let anchor = self.lineage.rejects_anchor.or_else(first_home)?;
         Some(Tag::shared(anchor, self.ticks().space(), 2 * crate::MAX_TASKS + 1))
     }
 

@@ -24,6 +24,9 @@ pub struct Lineage {
     /// For each of those that was ever moved, all the shards that it has been on.
     #[serde(with = "FieldSince::<22>")]
     pub homes: BTreeMap<Tag, Vec<ShardId>>,
+    /// The anchor of its [returned rejects](Job::returned_rejects), once a replacement has given it another plan.
+    #[serde(with = "FieldSince::<22>")]
+    pub rejects_anchor: Option<ShardId>,
     /// While one is under way, both generations have the same.
     pub rescale: Option<Rescale>,
 }
@@ -133,7 +136,8 @@ impl Job {
         let rescale = self.lineage.rescale.as_ref().filter(|rescale| rescale.to == self.id)?;
         let Generation { id, first_space, plan } = rescale.from.clone();
         let clock_space = self.lineage.clock_space.filter(|&space| space != first_space);
-        let lineage = Lineage { clock_space, ..Lineage::default() };
+        let rejects_anchor = self.lineage.rejects_anchor;
+        let lineage = Lineage { clock_space, rejects_anchor, ..Lineage::default() };
         let old = Self { id, first_space, plan, lineage, ..self.clone() };
         Some(match rescale.replaced.clone() {
             Some(ReplacedJob { stream_spaces, revision, schema_history, .. }) => {

@@ -225,9 +225,12 @@ impl Catalog {
 
 /// The old generation and the new, at the start of a rescale. In all else the new one is like the old.
 pub(super) fn generations(old: Job, rescale: Rescale, first_space: u32, plan: Plan) -> [Job; 2] {
-    let id = rescale.to;
+    let (id, is_replaced) = (rescale.to, rescale.replaced.is_some());
     let mut old = Job { lineage: Lineage { rescale: Some(rescale), ..old.lineage }, ..old };
-    let lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
+    let mut lineage = Lineage { clock_space: Some(old.ticks().space()), ..old.lineage.clone() };
+    if is_replaced && old.plan.release.shape.contains_key(crate::Release::RETURNED_REJECTS) {
+        lineage.rejects_anchor = old.returned_rejects().map(Tag::anchor);
+    }
     let new = Job { id, plan, first_space, lineage, ..old.clone() };
     old.plan.name += OUTGOING_SUFFIX;
     [old, new]
@@ -252,7 +255,7 @@ fn least_watermarks<'a>(
 /// Deletes the old generation, if there is one, and keeps only the changelogs that are `needed`. Every
 /// worker is sent a job that changes, so later on that waits until it frees a whole space.
 fn settle(catalog: &Catalog, job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
-    let Lineage { clock_space, changelogs, rescale, .. } = job.lineage.clone();
+    let Lineage { clock_space, changelogs, rejects_anchor, rescale, .. } = job.lineage.clone();
     let spaces = |tags: &BTreeSet<Tag>| BTreeSet::from_iter(tags.iter().map(|it| it.space())).len();
     let frees_space = needed.is_subset(&changelogs) && spaces(&needed) < spaces(&changelogs);
     if rescale.is_none() && !frees_space {
@@ -260,7 +263,7 @@ fn settle(catalog: &Catalog, job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
     }
     let moved = needed.iter().filter(|&&it| catalog.format() >= 22 && catalog.times_moved(it) > 0);
     let homes = moved.map(|&it| (it, catalog.shards_of([it].into_iter()).collect())).collect();
-    let lineage = Lineage { clock_space, changelogs: needed, homes, rescale: None };
+    let lineage = Lineage { clock_space, changelogs: needed, homes, rejects_anchor, rescale: None };
     let old = rescale.map(|rescale| rescale.from.id);
     let freed = old.into_iter().flat_map(|old| catalog.free_outputs(old, job));
     freed.chain([Job { lineage, ..job.clone() }.into()]).chain(old.map(Change::JobGone)).collect()

@@ -70,8 +70,9 @@ impl TaskStatus {
 }
 
 fn rejects(input: &InputReport) -> Option<String> {
-    let InputReport { stream, events, rejects, .. } = input;
-    let (last, all) = (recent(rejects)?, events.saturating_add(rejects.count));
+    let InputReport { stream, events, rejects, returned_rejects, .. } = input;
+    let good = events.saturating_sub(*returned_rejects);
+    let (last, all) = (recent(rejects)?, good.saturating_add(rejects.count));
     if rejects.last.as_ref()?.partition == Incident::NO_PARTITION {
         return Some(format!("has rejected {} of its rows. {last}", rejects.count));
     }

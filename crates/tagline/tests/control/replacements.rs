@@ -1,4 +1,4 @@
-//! `tagline sql --replace`, on real processes.
+//! `tagline sql --replace` and `tagline job upgrade --replace`, on real processes.
 
 use tagline_testbed::cluster::{Layout, LocalCluster};
 
@@ -50,4 +50,22 @@ async fn a_changed_query_keeps_the_sums_and_drops_nothing_unless_it_is_told_to()
     sql(&cluster, &["--replace"], counted).unwrap();
     sql(&cluster, &["--replace", "--allow-drop", "--reprocess"], counted).unwrap();
     expect_sum(&cluster, 10).await;
+}
+
+#[tokio::test]
+async fn billing_with_adjustments_is_replaced_after_a_move_and_keeps_its_state_for_a_new_attribution()
+ {
+    let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
+    let run = |line: &str| cluster.cli().run(&Vec::from_iter(line.split(' '))).unwrap();
+    run("job start billing --partitions 1 --tasks 2 --param adjustments=refunds");
+    run("shard add 1");
+    run("shard move --job billing --task join-0 --to 2");
+    run("job upgrade billing --replace --param attribution=5m");
+    run(r#"stream write refunds {"adjustment_id":"r","advertiser":"a","amount":-1,"ts":0}"#);
+    assert!(run("stream read rejects --follow --limit 1").contains("below zero"));
+    eventually("status counts the refund once", async || {
+        let status = cluster.cli().run(&["status"]).unwrap_or_else(|it| format!("{it:#}"));
+        status.contains("has rejected 1 of 1 records of refunds").then_some(())
+    })
+    .await;
 }

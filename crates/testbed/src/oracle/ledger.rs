@@ -147,7 +147,7 @@ impl Ledger {
             let what = format!("budget {amount} has fired, was replaced, or was never sent");
             return Err(Violation { rule: Rule::Cutoff, what });
         };
-        let (budget, skipped) = (self.budgets[index], self.wrongly_skipped(index));
+        let (budget, skipped) = (self.budgets[index], self.wrongly_skipped(index, seq));
         let (earliest, actual) = (budget.after_seq.max(self.entries[0].seq), self.at(seq).total);
         let crossing = self.entries.iter().find(|entry| entry.total >= amount);
         let due = crossing.map_or(budget.due, |crossing| crossing.due.max(budget.due));
@@ -163,17 +163,22 @@ impl Ledger {
         }
     }
 
-    /// Finds, among the first `count` budgets, one that was reached before its replacement came.
-    fn wrongly_skipped(&self, count: usize) -> Option<String> {
-        let pairs = self.budgets.iter().zip(self.budgets.iter().skip(1));
-        pairs.take(count).find_map(|(budget, next)| self.unfired(budget, self.at(next.after_seq)))
-    }
-
-    fn unfired(&self, budget: &Budget, Entry { seq, total, .. }: Entry) -> Option<String> {
-        // It may have taken effect only after a refund.
-        let (amount, mut later) = (budget.amount, self.entries.iter().filter(|it| it.seq > seq));
-        (total >= amount && later.all(|it| it.total >= amount))
-            .then(|| format!("budget {amount} was reached by seq {seq}, and never fired"))
+    /// Finds, among the first `count` budgets, one that was reached before its replacement came. The last of those
+    /// replacements had taken effect by `last_seq`.
+    ///
+    /// A budget may have taken effect late, and so after a refund. But then all later budgets did too.
+    fn wrongly_skipped(&self, count: usize, last_seq: u64) -> Option<String> {
+        let (pairs, mut seq) = (self.budgets.iter().zip(self.budgets.iter().skip(1)), 0);
+        for (budget, next) in pairs.take(count) {
+            seq = self.at(seq.max(next.after_seq)).seq;
+            let mut states =
+                self.entries.iter().filter(|it| (seq..=last_seq.max(seq)).contains(&it.seq));
+            match states.find(|it| it.total < budget.amount) {
+                Some(below) => seq = below.seq,
+                None => return Some(unfired(budget, seq)),
+            }
+        }
+        None
     }
 
     fn owed(&self) -> Option<String> {
@@ -182,7 +187,35 @@ impl Ledger {
                 "the cutoff of budget {budget} names seq {seq}, which never came"
             ));
         }
-        let armed = self.budgets.back()?;
-        self.wrongly_skipped(self.budgets.len()).or_else(|| self.unfired(armed, self.last()))
+        let (armed, Entry { seq, total, .. }) = (self.budgets.back()?, self.last());
+        let skipped = self.wrongly_skipped(self.budgets.len(), seq);
+        skipped.or_else(|| (total >= armed.amount).then(|| unfired(armed, seq)))
+    }
+}
+
+fn unfired(budget: &Budget, seq: u64) -> String {
+    format!("budget {} was reached by seq {seq}, and never fired", budget.amount)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A budget of 50 is sent at a total of 100, and then one of 90, which fires at this seq. The second row is a refund.
+    fn verdict_if_the_second_budget_fires_at(seq: u64) -> Result<(), Violation> {
+        let (mut ledgers, timings, at) = (Ledgers::new(), &mut Timings::default(), Duration::ZERO);
+        ledgers.entered((1, 100, 100), 0, at, timings)?;
+        [50, 90].into_iter().for_each(|amount| ledgers.budget_sent(at, 0, amount));
+        ledgers.entered((2, -100, 0), 0, at, timings)?;
+        ledgers.entered((3, 100, 100), 0, at, timings)?;
+        let fired = Fired { budget: 90, seq, total: 100, read_at: at };
+        ledgers.0[0].judge(fired).map(drop)
+    }
+
+    #[test]
+    fn a_refund_excuses_a_budget_that_never_fired_only_if_its_replacement_came_after_the_refund() {
+        assert!(verdict_if_the_second_budget_fires_at(3).is_ok());
+        let violation = verdict_if_the_second_budget_fires_at(1).unwrap_err();
+        assert_eq!(violation.what, "budget 50 was reached by seq 1, and never fired");
     }
 }
