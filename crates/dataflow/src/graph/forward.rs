@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tagline_metadata::{KeyPlacement, Partitioner, Plan, Release};
 use tagline_state::Time;
+use tagline_state::encoding::{DecodeError, take};
 use tagline_state::schema::codec::Codec;
 use tagline_state::schema::stored_type::StoredType;
 
@@ -54,6 +55,24 @@ pub struct ItemHeader {
     pub logged: Time,
 }
 
+/// From format 22 on, this is added to the number of an event whose [position](OperatorContext::position) follows its header.
+pub(crate) const POSITION_FOLLOWS: usize = 1 << 13;
+
+impl ItemHeader {
+    /// Takes one from the front of a slice. Also gives its event's position, or zero if it has none.
+    #[inline]
+    pub(crate) fn take(input: &mut &[u8]) -> Result<(Self, Time), DecodeError> {
+        let header: Self = take(input)?;
+        match header.kind {
+            ItemKind::Event(number @ POSITION_FOLLOWS..) => {
+                let kind = ItemKind::Event(number - POSITION_FOLLOWS);
+                Ok((Self { kind, ..header }, take(input)?))
+            }
+            _ => Ok((header, 0)),
+        }
+    }
+}
+
 /// What a forwarded item is.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum ItemKind {
@@ -61,9 +80,6 @@ pub enum ItemKind {
     Event(usize),
     /// An entry of state, from the [`Movable`](crate::api::Movable) process with this number.
     Entry(usize),
-    /// An event and its [position](OperatorContext::position), in a job that has position timers.
-    #[serde(with = "tagline_log::format::VariantSince::<22>")]
-    PositionedEvent((usize, Time)),
 }
 
 /// One of the two passes over a process's keys. Each says where a key's state was before the move.

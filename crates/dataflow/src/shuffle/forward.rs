@@ -5,7 +5,7 @@
 //! so keeps its order. How a task learns that nothing more is on its way is in `task/forwarding`.
 //!
 //! ```text
-//! slice = (header, event | header, form, entry)*
+//! slice = (header, [position], event | header, form, entry)*
 //! event = time, input record, stamp, form, value
 //! ```
 
@@ -19,7 +19,7 @@ use tagline_state::schema::stored_type::StoredType;
 use tagline_state::{Data, Key, Time};
 
 use crate::api::{Keyed, Stream};
-use crate::graph::forward::{Forward, ItemHeader, ItemKind, Route};
+use crate::graph::forward::{Forward, ItemHeader, ItemKind, POSITION_FOLLOWS, Route};
 use crate::graph::key_sampler::KeySampler;
 use crate::graph::{OperatorContext, POSITIONS_FORMAT};
 use crate::watermark::Watermark;
@@ -93,12 +93,11 @@ impl<T: Data> Stream<T> {
             move |step: &mut OperatorContext, partition, stamp: Option<Time>, event| match stamp {
                 _ if partition != step.outbox.lane() => {
                     let positions = own_route.get().and_then(|it| it.positions.as_ref());
-                    let kind = match positions.is_some_and(|it| it.has(POSITIONS_FORMAT)) {
-                        true => ItemKind::PositionedEvent((number, step.position())),
-                        false => ItemKind::Event(number),
-                    };
+                    let position =
+                        positions.filter(|it| it.has(POSITIONS_FORMAT)).map(|_| step.position());
+                    let kind = ItemKind::Event(number + position.map_or(0, |_| POSITION_FOLLOWS));
                     let header = ItemHeader { partition, kind, logged: step.birth() };
-                    send(step, header, stamp, &codec, &event);
+                    send(step, (header, position), stamp, &codec, &event);
                 }
                 Some(stamp) => step.with_row_stamp(stamp, |step| outlet.push(step, event)),
                 None => outlet.push(step, event),
@@ -145,13 +144,14 @@ impl<T: Data> Stream<T> {
 
 fn send<T: Data>(
     step: &mut OperatorContext,
-    header: ItemHeader,
+    (header, position): (ItemHeader, Option<Time>),
     stamp: Option<Time>,
     codec: &Codec,
     event: &T,
 ) {
     let (time, record) = (step.time, step.origin.and_then(|origin| origin.record));
     step.outbox.forward(header, |out| {
+        position.iter().for_each(|it| put(out, it));
         put(out, &(time, record, stamp));
         codec.put_with_form(out, event)
     });

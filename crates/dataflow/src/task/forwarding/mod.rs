@@ -297,7 +297,7 @@ fn receive_items(
 ) -> Result<u64, DecodeError> {
     let (tag, shard, mut items) = (slice.tag, slice.shard, &slice.data[..]);
     for offset in slice.mark.offset..end {
-        let ItemHeader { partition, kind, logged } = take(&mut items)?;
+        let (ItemHeader { partition, kind, logged }, position) = ItemHeader::take(&mut items)?;
         // The sender may be hours ahead. Later stages must hear of its age before they get the event.
         if offset >= start && logged > lanes[0].age.logged {
             lanes.iter_mut().for_each(|lane| lane.raise_age(Age { logged, ..lane.age }));
@@ -308,9 +308,7 @@ fn receive_items(
         let lane = &mut lanes[index];
         lane.wake = Some(Duration::ZERO);
         let receive = match kind {
-            ItemKind::Event(number) | ItemKind::PositionedEvent((number, _)) => {
-                &lane.graph.forwards.get(number).ok_or(DecodeError)?.receive
-            }
+            ItemKind::Event(number) => &lane.graph.forwards.get(number).ok_or(DecodeError)?.receive,
             ItemKind::Entry(number) => &lane.graph.movers.get(number).ok_or(DecodeError)?.receive,
         };
         if offset < start {
@@ -322,7 +320,6 @@ fn receive_items(
         if step.outbox.is_full() || !settle(&lane.graph, step) {
             return Ok(offset - start);
         }
-        let position = if let ItemKind::PositionedEvent((_, it)) = kind { it } else { 0 };
         step.origin =
             Some(Origin { birth: Some(logged), position, ..Origin::new(tag, shard, offset) });
         // An event brings its own time.

@@ -42,9 +42,9 @@ fn is_next_item_own(
 ) -> Result<bool, DecodeError> {
     let (graph, stage) = (&lanes[input.lane()].graph, lanes[input.lane()].stage);
     let Input::Events { shuffle: carrier, .. } = input else {
-        let ItemHeader { partition, kind, .. } = take(items)?;
+        let (ItemHeader { partition, kind, .. }, _) = ItemHeader::take(items)?;
         match kind {
-            ItemKind::Event(number) | ItemKind::PositionedEvent((number, _)) => {
+            ItemKind::Event(number) => {
                 (graph.forwards.get(number).ok_or(DecodeError)?.receive)(None, items)?
             }
             ItemKind::Entry(number) => {
