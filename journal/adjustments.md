@@ -60,7 +60,8 @@ An adjustment therefore counts its own second and the next two. If the total cov
 that can still come, so a job that keeps up stores nothing for it. After clocks were ahead and are put right, positions creep by nanoseconds, and waiting for seconds of them could take hours. So an adjustment that is over 30 s ahead of the clocks does not.
 
 **Dating a charge** needs both of its records, since a forwarded click can meet an impression that was logged long after it. A forwarded event now takes its position along, and a held impression has its second in about one more byte.
-Without adjustments, only a click that waits is a byte longer.
+Without adjustments, only a click that waits is a byte longer. That was not measured again.
+The position was first a new variant of the item's kind. Marked with `VariantSince`, that could not be written at all, because items do not go through the log's encoder. It is now a flag in the event's number.
 
 ## What is left
 
