@@ -2,7 +2,7 @@
 
 Each file records one design decision: the problem, the options with their numbers, the choice, and the guesses that were wrong.
 Its figures are from when the decision was made, and many are from single runs, as the page says. [docs/benchmarks.md](../docs/benchmarks.md) has the present figures, and [earlier-benchmarks](earlier-benchmarks.md) those of earlier code.
-To understand the design from its root, start with [ordering.md](ordering.md).
+To understand the design from its root, start with [ordering.md](ordering.md). [Details behind the manual](details-behind-the-manual.md) has the thresholds that the manual leaves out.
 
 [bugs](bugs/README.md) has a page for each bug that was found since `76aff74`, and [reviews](reviews) has independent reviews of fixes and redesigns, all made by models.
 A review names tests as they were then. Some have since been renamed or replaced, and the bug's page has the present names.
