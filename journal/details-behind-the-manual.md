@@ -277,3 +277,49 @@ offset commits for that topic fail with `COORDINATOR_LOAD_IN_PROGRESS`. So does 
   If a partition's passes keep failing, as for lack of disk space, its node logs "compaction keeps failing".
 - Survivors follow a partition that moves to another shard. The old shard keeps its records until every replica of the new one has a copy. So [`tagline recover`](../docs/operations/recovery.md) loses them only if it continues
   from an empty disk or an old copy of one, and its plan then names the partition. Damage to the same spot on every replica costs up to 512 KiB of survivors.
+
+## Guarantees
+
+See [docs/guarantees.md](../docs/guarantees.md).
+
+- **No replica skips an entry, or applies other bytes than the leader proposed.** Each entry carries the leader's checksum. A replica that cannot decode a committed entry halts.
+  It then serves no client and does not lead, but it still votes and stores entries. It resumes from the state of any peer that is past the entry.
+- **If no replica can decode the entry, the shard stops** until an operator [skips it](../docs/operations/recovery.md#an-entry-that-no-replica-can-decode). The skip is itself committed to the log,
+  so it holds for every replica, even one that is down. A replica that had applied the entry is copied anew.
+- **Replicas compare digests of their state** at the same index. They do so every 10 s while the shard takes commands, and after a restart. A replica that the majority outvotes is deleted and copied anew,
+  but until then it may serve wrong answers. Of a table with over 4,096 tags, writers or producers, each comparison covers the size and one part. So a fault in one of 250,000 tags can take 64 comparisons to show.
+  The digest does not cover stored records, which have the disk's checksums. They also have one while they are copied between replicas.
+
+## The test bed
+
+See [docs/testbed.md](../docs/testbed.md).
+
+Each stream has its own idempotent `acks=all` lz4 producer, which batches as the Java client does. In `bench billing` every stream
+lingers for 5 ms, which counts toward latency; `--linger-*` changes that. It leaves the numbers of shards and workers, and the retention of input, to the product's
+defaults. The commands that are about faults and changes linger 50 ms for bids and impressions, and 2 ms for clicks and budgets.
+
+Each partition has a single producer, so batches are larger than those of an exchange with hundreds of senders. With `--producers N`, each stream of events has
+N producers that all write to every partition. Nobody then knows the order in a partition, so `--late`, `--garbage`, `--audit` and `--share` cannot be used, and
+offsets are only checked to rise. All outputs are judged as before, so a producer that falls behind the others by `lateness` can fail the run.
+
+`--late`, `--duplicates`, `--orphans` and `--garbage` add what the standard load lacks. `demo` and `chaos` always do.
+
+Jobs that these commands start have a `grace` of 10 s, which `bench billing --grace` changes, to `auto` if you like. With `--adjustments`, the load also has refunds, repeated and bad adjustments, and cancelled budgets. Keys are placed by `murmur2`, as the job expects. With `--misplace`, every impression and
+click goes to another partition, so that the job must forward it.
+
+With `--mixed-producers`, and always in `chaos`, each stream of events has these six producers, and all write to every partition. The times are for a `grace` of 10 s, and scale with it.
+The oracle learns each record's offset from its acknowledgement, so it still knows the order in every partition.
+
+| places keys | clock | sends | writes |
+| --- | --- | --- | --- |
+| by `murmur2` | right | at once | plain JSON |
+| by `murmur2` | right | every 3 s | a byte order mark, and `"250000"` |
+| by `murmur2` | 4 s fast, and 30 minutes in its heartbeats to partition 0 | at once | `2.5E5` |
+| by `crc32` | right | nothing for 3 s in every 10, and then its backlog | a schema registry's five bytes |
+| by `fnv1a` | 2 s slow | at once | `250000.0` |
+| anywhere, with no key | right | 1 s late | Kafka Connect's envelope |
+
+After the load, a run waits for its last unmatched clicks to outlive `grace`. If that is over about a minute, it does not wait, and reports how many clicks are still held.
+
+Before a run of 30 s or more on a cluster of their own, `bench billing`, `bench log` and `bench markers` sync its disk. Otherwise the kernel would write out
+the last build [in the middle of the run](slow-seconds.md).
