@@ -178,7 +178,7 @@ A partition that moves to another shard takes all of its producers along, and an
 
 See [docs/kafka/priorities.md](../docs/kafka/priorities.md).
 
-If the log cannot take a job's urgent and normal input as fast as it comes, that job's [age](../docs/architecture.md#age) stands still, so no record misses its partner. Its state grows meanwhile. A node goes by any of these signs on a connection:
+If the log cannot take a job's urgent and normal input as fast as it comes, that job's [age](../docs/architecture/time.md#age) stands still, so no record misses its partner. Its state grows meanwhile. A node goes by any of these signs on a connection:
 
 - A produce request is unanswered for over a second, or is refused because the node is busy.
 - The node leaves the next request unread for most of half a second.
