@@ -39,8 +39,15 @@ All were on one machine of 32 cores that others kept at a load of 100 to 360, wi
 | The short form with `tagline wait`, three times | | | right twice, and then as above |
 | Seeds 14 and 15, and two runs of the short form | | | stopped by hand, to spare the machine |
 | The short form, five times running | 47,000 to 85,000 each | | right, in 143 to 184 s |
+| The short form, a sixth time | | | right |
+| Seed 14 again, from 0.5.0, with three restores and three recoveries | 617,942 | 94,587 | right, with 6,426 transactions |
+| Seed 15 again, with 26 replacements, 27 moves, three restores and three recoveries | 567,766 | 88,185 | right, with 8,483 transactions |
+| The short form on `72f1652b`, whose transactions take four rounds | | | right |
+| The short form on `019fcce7` | | | C |
 
 - **A. A replacement was refused.** No job of 0.5.0 whose state has a time from `TO_TIMESTAMP_LTZ` could be replaced with that state, even by its own statement. That was so for windows, sessions, joins by time and top-N.
   The same statements kept their state if this build had started them. The likely cause is that the function has been corrected, and the manual says that such operators need `--allow-drop`. Nothing is lost, since the command changes nothing. The marathon leaves those jobs alone after an upgrade.
 - **B. An emptied node had not copied its 200 MB after 130 s,** in a recovery at a load of 300. Its log says that copying had slowed down for the commits' sake, and both peers said that they got too little CPU time.
   Started again without traffic, it finished in 17 s. So the throttle is the likely cause, and not a stall.
+- **C. Billing panicked as soon as it had adjustments and forwarded an event.** Both runs failed at the upgrade that adds adjustments. `103b0a0a` had marked a variant of a forwarded item's header as new in format 22,
+  but that header is encoded outside any format, where such a variant is refused. `d349eae0` is the fix.
