@@ -22,7 +22,6 @@ A voter that has missed little copies up to 128 MiB at full speed.
 
 | Failure | What Tagline does | What to do |
 | --- | --- | --- |
-| A worker dies. | Its tasks go at once to their standbys, or to the least loaded workers. | Start another. |
 | A worker freezes or is partitioned. | Its tasks move after a third of a second. That timeout grows by up to 0.4 s beyond 500 workers. During an overload it grows to 8 s, and falls back within a minute. | Start another. |
 | A worker is often paused, as by a CPU quota, swapping or a starved host: for a quarter of the time, in pauses of 25 ms or more, and five times as much as most others. Or it freezes and returns twice within 30 s, and no other does. | Its tasks move within two seconds, or once their state has been loaded elsewhere if they have no standby. They return after it has been well for 10 s, and three times as long with each relapse, up to 14 minutes. At most a quarter of the workers are relieved, and none if most are as slow. | Give it more CPU or memory, or `tagline drain` it. |
 | A worker cannot reach a live node by any route. | After about 4 s its tasks move to workers that reach every node, if there are any. It gets tasks again once it reaches that node. | Repair the network. |
@@ -33,14 +32,12 @@ A voter that has missed little copies up to 128 MiB at full speed.
 
 | Failure | What Tagline does | What to do |
 | --- | --- | --- |
-| A node crashes. | Its shards elect other leaders, and transfer leadership back once it has caught up. | Start it again. |
 | A node stalls repeatedly, without restarting. | From the second stall, its shards wait 4 s before they transfer leadership back, and then 8, 16 and 32 s. `tagline wait` waits as long. A restart, or 30 s without trouble, resets that. | Find out why it stalls. |
 | A node is degraded: its syncs take over 8 ms or it loses over 0.5% of its packets, and that is three times worse than most of its peers. | It gives up leadership within about a second, and `status` says why. Tasks leave the workers on its machine, after 15 s if the disk is the cause. Everything returns once it has been healthy for 4 s, or up to 32 s if this keeps happening. Nothing moves if most nodes are as bad, or while the node writes 64 MiB/s or more, since it is then only busy. | Check its disk or network, or `tagline drain` it. |
 | A node is often paused, by the same measure as a worker. Its own work does not count as a pause. For nodes and workers alike, nor does any wait on a full machine of one or two cores. | It gives up leadership within two seconds, however busy it is, and tasks leave its machine. They return as a worker's do. | Give it more CPU or memory, or `tagline drain` it. |
 | For two seconds, a virtual machine's host withholds a tenth of the CPU time that it asks for, and its node's commits take over 100 ms or its syncs are slow. Both are three times worse than on most of its peers. | It gives up leadership, however busy it is, and tasks leave its machine. They return after two minutes, or up to ten if this keeps happening. Nothing moves if one of its peers is already degraded. | Look at `steal` in `top`, and `tagline drain` the machine if that stays high. |
 | A node's syncs are slow as above, and its host withholds 15 points more of the CPU time than its peers' hosts do. | It gives up leadership, and tasks leave its machine. They return after 10 s, or up to 90 s if this keeps happening. At most a quarter of the nodes do so. | The same. |
 | A node's network is slow for any reason, such as a full link, a queue or distance. On most of its links, even the quickest round trips take 25 ms, and three times as long as most of its peers'. | It gives up leadership within two seconds, or seven if it writes 64 MiB/s or more, and tasks leave its machine. They return as after pauses. Nothing moves if half of its peers are degraded already. `tagline wait` does not wait for such a node to lead. | Check its network, unless it is meant to be far away. |
-| A node's syncs or reads hang. | It gives up leadership within 3 s, even if other nodes are degraded too. Readers leave it, and its `/readyz` fails. | Replace the disk. |
 | One node's disk is full. | It transfers leadership to replicas that have free space, until it has some again. | [Free some space](../docs/operations/retention.md#when-a-disk-is-full). |
 | Both copies of a node's manifest are damaged. | It renames its files to `*.aside`, copies its shards from its peers, and deletes those files once the peers are known to have everything. | Nothing is needed, if it is started with `--create` or `--join`. |
 | A replica cannot decode an entry, or its state [differs from the majority's](../docs/guarantees.md#when-a-replica-is-wrong). | It halts, and is repaired from its peers. Its node logs `this replica has stopped serving`. `status` shows a warning meanwhile, and a note afterwards. If replicas differ and no majority agrees, all keep serving, and `status` warns. | Test that machine's memory. |
@@ -97,7 +94,7 @@ Nodes that reach no controller tell each other of all the nodes that they know. 
 The best log is the newest among all replicas that answer, including learners. If too few disks are left to be sure that it is complete, the plan says in capitals what may be lost.
 That includes older records if the best log's replica was still copying them, or had only just done so while its peers trimmed or compacted them. The recovered shard fetches whatever any survivor has of them, even one that was leaving the shard or was itself copying.
 If no other survivor has a log, the plan lists up to 1,000 ranges that were still to be copied, and the command gives up the parts of them that no disk turns out to have. Whatever else is left [has to be given up](../docs/operations/recovery.md#records-that-every-replica-has-lost) by another run of the command.
-Copy the surviving data directories before you confirm such a plan. Nothing changes until you confirm it, in one of three ways:
+Copy the surviving data directories before you confirm such a plan.
 
 ## Disk space
 
@@ -168,9 +165,6 @@ See [docs/kafka.md](../docs/kafka.md).
 
 ### Idempotent producers
 
-A shard remembers 250,000 producers, and 8,000,000 pairs of producer and partition. It forgets a producer only if this table is three quarters full and that producer has been silent for 15 minutes.
-When the table is full, new producers are told to retry. `tagline status` warns from 80%.
-
 One user cannot shut the others out. A user who has filled the table leaves a third as much for the next user. No producer is forgotten if its user has space to spare, and holds no more than an equal share of 60% of the table.
 A partition that moves to another shard takes all of its producers along, and any that exceed their user's quota there count against that user alone.
 
@@ -193,6 +187,8 @@ Batches *look full* if none has under three quarters of the records of the large
 A backlog that shows none of these signs still arrives with old event times, and a job [goes on waiting](../docs/jobs/state.md#waiting-for-slow-producers) for as long as such records keep arriving, up to its horizon.
 In billing, that covers impressions. `attribution + grace` must cover such a backlog of clicks.
 
+### Pacing
+
 A producer sends each leader a request for every linger, however little it has. So once over 40 producers of jobs' input keep several requests open on a node, the node answers each of them one request at a time.
 The interval is 1 ms for every eight such producers, and 40 ms at most. They then send fewer and fuller requests, which costs both sides less CPU and compresses better.
 A record waits up to one interval in its producer, and is committed and read without further delay. **Its acknowledgement takes up to five intervals.**
@@ -206,8 +202,6 @@ See [docs/kafka/producer-errors.md](../docs/kafka/producer-errors.md).
 
 ### Ordinary retries
 
-The retry of a stored batch, under the same producer epoch, gets its original offset. That holds even if the topic has since become a job's output or lowered its size limit.
-
 A retry gets `DUPLICATE_SEQUENCE_NUMBER` if the shard no longer knows its offset. That tells the client that the batch is stored, but not where.
 A shard keeps the offsets of each producer's last five batches, for the 200,000 pairs of producer and partition that wrote most recently.
 
@@ -216,8 +210,6 @@ after it has purged the topic. That batch is refused, and is then stored under a
 
 As in Kafka, a new batch with the same sequence numbers, records and timestamps as one of the last five may be mistaken for a retry.
 KafkaJS and Sarama give each try new timestamps, so those are not compared, except in a batch with which Sarama begins a later epoch. Even there they are not, if that connection has begun each earlier epoch in the partition.
-
-Producer ids belong to the user who logged in, so the same id from two users is two producers.
 
 ### Batches that arrive out of order
 
@@ -266,11 +258,11 @@ A fetch gives -1 as the log start for 10 s after that has moved, and while it ma
 
 While a shard has yet to take a topic's raised limit, new policy or new job, `DescribeConfigs` waits up to 5 s, and then gives `REQUEST_TIMED_OUT` for that topic.
 
-Neither retention nor `DeleteRecords` removes what a job has yet to read, and `DeleteRecords` gets `POLICY_VIOLATION` if it would. A [sink](../docs/sinks.md) also holds records for its `--rewind` time, and always holds the last batch that it has copied.
-
 A topic that is deleted and created again has a new id, so franz-go must be told to purge it, as with Kafka. A group's offsets do not carry over to the new topic.
 To be sure of that, the group's coordinator needs an answer from one of the topic's shards or from the control shard. If none of those answers within a second, as when they have no leader,
 offset commits for that topic fail with `COORDINATOR_LOAD_IN_PROGRESS`. So does an `OffsetFetch` that would return one of its offsets.
+
+### Compaction
 
 - A topic also keeps the last few seconds of writes, and whatever is written while its shard cannot compact. A node's files shrink up to about two minutes after the topic does.
 - Each shard compacts one partition at a time, and each node has one thread for it. A pass keeps up to 128 MiB of new keys in memory, and leaves later records to the next pass. A partition may have about 100 GiB of survivors, before compression.
@@ -323,3 +315,70 @@ After the load, a run waits for its last unmatched clicks to outlive `grace`. If
 
 Before a run of 30 s or more on a cluster of their own, `bench billing`, `bench log` and `bench markers` sync its disk. Otherwise the kernel would write out
 the last build [in the middle of the run](slow-seconds.md).
+
+### Chaos
+
+`tagline chaos --seconds N --seed S` prints its schedule and carries it out on 4 log nodes and 5 workers in 3 racks.
+Faults of workers and of the log overlap. The seed fixes the load and the schedule, but not how real processes interleave;
+for that there is the simulator.
+
+- **Kill** and **pause** a worker, all workers, a log node, a leader, the controller, a shard's majority, a rack, everything.
+- **Partition** them: both ways, outward, inward, or on one link. All connections pass through proxies, which hold bytes
+  back and deliver them when the cut heals. Kafka clients reach every node throughout.
+- **Wipe** or **roll back** a disk, half of the time when its only living peer has missed the same records.
+- **Flip bits** in a node's files, running or not, and **fill** its disk by shrinking its quota to what it uses.
+- Make **zombies**. `--zombies` runs the four kinds alone, and demands that the log's count of refusals rises for each.
+- With `--healing`, **hang** a worker's task threads while its heartbeats go on, which needs the right to trace it, and **restart two log nodes beside
+  a dead one**. These run alone, and fail unless every task runs again while the fault lasts.
+- With `--links`, **cut the link between two machines** for 15 s, and then two such links. Machine N has log node N and worker N. No charge may wait over 2 s,
+  and the cluster must be whole while the cut lasts.
+- With `--upgrade`, start with an older release, give each process this one in turn, take two of them back and forth again, and **finish the upgrade**, amid all the usual faults.
+- With `--planned`, **restart** and **drain** processes and **upgrade** the job, amid the seed's kills, pauses and partitions only.
+- With `--sick`, **slow** or **stall** a leader's syncs, slow all nodes' syncs, **delay** 2% of a leader's traffic as a loss would, and **cut its clients off**, amid the same.
+  It needs a C compiler. The proxies hide the last two from the node's kernel, so they test only the answers. `bench/faults` has the real thing, and needs root.
+
+With `--grow` it also adds shards, and moves tasks and partitions between shards a few times a second. With `--rescale` it also gives the job more or fewer tasks, again and again.
+
+One node's disk is harmed at a time, and no other's until it is whole again. A run also fails if a process ends by itself,
+or if the cluster is not whole a minute after the last fault. Then the processes' logs are kept. Power cuts, failing
+`fsync`s and jumping clocks are left to the simulator. `crates/tagline/tests/control/clocks.rs` also shifts the clocks of real nodes.
+
+For a soak, `--output-retention 2m` lets the outputs expire, so that disk can level off. Each is then read a second time when it is half
+that old, and the run fails if one has gone before its second reading.
+
+## Smaller details
+
+**Operations**
+
+- `tagline status` reports a node as down if it has not answered in three times as long as most nodes took, which is between 0.35 and 1.7 s. It also warns of shards with a single replica, which `--json` lists under `advice`.
+- A spare that runs out of room gives way to another, and is a last resort for the next hour. A node takes part in one move of a replica at a time, unless a dead replica is being replaced.
+- The control shard has five replicas if there are five nodes, unless three would share one of several racks.
+- `tagline up` gives its workers `--nice 10` if their task threads outnumber the cores, and keeps each process's arguments in `NAME.args`. It leaves removed nodes out. Workers that it leaves out count as down for an hour.
+- A cluster that got five replicas from `tagline settings` is restored with three, and adds the others by itself. If a recovery has lost records that the previous backup holds, the next one copies their shards afresh.
+- A recovery takes the catalog from the node that remembers the latest one, waiting up to 30 s for each survivor and 5 s for any other node. A recovered shard learns from the others which of its shuffles they write, before it serves a reader.
+- A shard doubts its clocks after a step ahead of over 20 s, a suspension of over a minute, two minutes without a leader, or if its leader's process started over 20 s after the last entry.
+- A file that is mostly trimmed is rewritten after two minutes, or after 15 s if the disk has less free space than the node uses. A nearly full node rewrites one as soon as an eighth is trimmed.
+- A node that restarts gets its users from the control shard or from a peer that has stayed up, and never from a disk.
+
+**Jobs**
+
+- A task that starts over 2 s behind, or falls over 10 s behind, counts as working off a backlog until it has caught up. After an overload, a bulk stream's rate can double about three times a second.
+- The rate limit for background traffic covers produce requests of over 64 KiB, whose large batches are appended one at a time. A merged batch is compressed only if all of its producers have used the same codec.
+- A rescale starts its new tasks one after another, over up to ten seconds. If it adds partitions, all tasks that read inputs change over together.
+- A replay's options become parameters whose names start with `replay.`, which `--param` cannot set. Records that it skips are read from the log, but not decoded.
+- A task with state on demand ends a batch early if more than 256 timers or windows could fall due in it, or if timers would advance by more than a second. An automatic standby keeps the newest sixteenth of the entries.
+- A task's own figure for its lag is used if it has committed within two seconds. `status` does not check for a partition that holds windows back while a task is down or far behind.
+- A task receives at most 5,000 packets a second from a shuffle. At a linger of 5 ms, each producer costs each leader about 300 packets a second.
+- Lookups that arrive within a millisecond share one check that their tasks are current. Confirming that a key has no value may need all the shards of its stage, and that a job or a table does not exist needs the control shard.
+
+**Sinks**
+
+- A row that Postgres refuses is tried alone, twice, before its record is rejected. An upsert costs Postgres about five times as much CPU as an append. Under row-level security or rules, each append takes a statement instead of `COPY`.
+- A reject's header `tagline.filling` says which filling of the table it belongs to. If the sink is new, or the database goes back by more than `--rewind`, the sink reads its stream of rejects, and repeats none that is still there.
+- Rows of `tagline_sink_rejected` with a negative offset note the format by whose rules keys are read, and the restores, compactions and changes of schema since.
+- A `bytea` key column gets the record's key byte for byte also if the value's field has the same text as that key.
+
+**Formats**
+
+- Format 21 also added watermarks in handovers, inputs' roles, groups that have outlived a restore, producers that begin midway, a skip in stamps at a cold start, and more facts in size reports, heartbeats, moves and recoveries.
+- Format 22 also adds the least watermarks of a rescale, marks on the keys that a SQL job has converted, notices of a shortage of disk space, the homes of moved changelogs, pauses and round trips in heartbeats, each founder's process, each node's memory, and the uptime at a jump of offsets.
