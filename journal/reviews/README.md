@@ -111,3 +111,4 @@ Each review was made by a model that had not written the code under review. A re
 - [An independent review of what the other reviews changed](second-look.md)
 - [Review: what the names of `node` and `store` tell a newcomer](names.md)
 - [New write paths, copies and a followed registry, each beside an older feature](write-paths-and-a-followed-registry.md)
+- [Staged indexes and the order of refunds, each beside an older feature](staged-indexes-and-refund-order.md)
