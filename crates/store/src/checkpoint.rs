@@ -247,11 +247,7 @@ impl Store {
         for shard in self.shards.present.values_mut() {
             for (&tag, tail) in &mut shard.tails.0 {
                 for run in tail.begin_cut() {
-                    runs.entry(run.log()).or_default().push((
-                        shard.shard_generation,
-                        tag,
-                        run.clone(),
-                    ));
+                    runs.entry(run.log()).or_default().push((shard.tenancy, tag, run.clone()));
                 }
             }
         }
@@ -308,11 +304,7 @@ impl Store {
         for shard in self.shards.all() {
             let unfilled = shard.mended.iter().filter(|it| it.0 > cut.number).map(|it| &it.1);
             gaps.extend(
-                shard
-                    .lasting_gaps()
-                    .iter()
-                    .chain(unfilled)
-                    .map(|&gap| (shard.shard_generation, gap)),
+                shard.lasting_gaps().iter().chain(unfilled).map(|&gap| (shard.tenancy, gap)),
             );
         }
         let is_new_cut = cut.number > self.cuts.saved_cut.number;
@@ -355,7 +347,7 @@ impl Store {
             (cuts.saved_cut, cuts.saved_progress) = (cut.clone(), Some(cuts.last_cut_progress));
             cuts.witness = SyncProof::default();
             let leaving = self.shards.leaving.len();
-            self.shards.leaving.retain(|shard| cut.includes(shard.shard_generation));
+            self.shards.leaving.retain(|shard| cut.includes(shard.tenancy));
             self.shards.trims_version += u64::from(self.shards.leaving.len() < leaving);
             for shard in self.shards.all_mut() {
                 shard.tails.0.values_mut().for_each(|tail| tail.end_cut());

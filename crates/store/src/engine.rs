@@ -129,7 +129,7 @@ impl Store {
     }
 
     pub(super) fn write(&mut self, head: Head, data: Bytes) {
-        let place = self.logs.wal.push(&head, data.clone(), || self.shards.raft_summaries());
+        let place = self.logs.wal.push(&head, data.clone(), || self.shards.standings());
         self.shards.apply(head, &data, place);
         self.cuts.note_change();
     }
@@ -365,7 +365,7 @@ impl Store {
     pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(self.last_tick.replace(now).unwrap_or(now));
         self.now += elapsed;
-        self.logs.wal.witness_if_quiet(self.now, || self.shards.raft_summaries());
+        self.logs.wal.witness_if_quiet(self.now, || self.shards.standings());
         self.reads.wake(self.logs.synced);
         self.tick_maintenance(elapsed);
         self.tick_cuts();

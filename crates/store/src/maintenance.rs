@@ -362,17 +362,11 @@ impl Store {
             shard.doubts.extend(gaps.iter().filter_map(|&gap| Some((kept_table?, gap))));
             gaps
         };
-        for (&id, shard) in self
-            .shards
-            .present
-            .iter_mut()
-            .filter(|it| it.1.shard_generation == loss.shard_generation)
+        for (&id, shard) in self.shards.present.iter_mut().filter(|it| it.1.tenancy == loss.tenancy)
         {
             self.events.extend(note(shard).into_iter().map(|gap| gap.report(id)));
         }
-        for shard in
-            self.shards.leaving.iter_mut().filter(|it| it.shard_generation == loss.shard_generation)
-        {
+        for shard in self.shards.leaving.iter_mut().filter(|it| it.tenancy == loss.tenancy) {
             note(shard);
         }
     }

@@ -49,13 +49,13 @@ pub(super) struct StoreCheckpoint {
     pub values_at: [Boundary; VALUE_LOGS],
     pub topology: Option<Bytes>,
     pub shards: Vec<ShardAtCheckpoint>,
-    pub last_shard_generation: ShardGeneration,
+    pub last_tenancy: ShardGeneration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ShardAtCheckpoint {
     pub id: ShardId,
-    pub shard_generation: ShardGeneration,
+    pub tenancy: ShardGeneration,
     pub log: RaftLog,
     /// Each tail's `passed` and `held`.
     tags: Vec<(Tag, Stamp, Stamp)>,
@@ -72,20 +72,19 @@ impl StoreCheckpoint {
             let tags = shard.tails.0.iter().map(|(&tag, tail)| (tag, tail.passed, tail.held));
             ShardAtCheckpoint {
                 id,
-                shard_generation: shard.shard_generation,
+                tenancy: shard.tenancy,
                 log: shard.log.clone(),
                 tags: tags.collect(),
             }
         };
-        let (topology, last_shard_generation) =
-            (shards.topology.clone(), shards.last_shard_generation);
+        let (topology, last_tenancy) = (shards.topology.clone(), shards.last_tenancy);
         Self {
             number,
             at,
             values_at,
             topology,
             shards: shards.present.iter().map(of_shard).collect(),
-            last_shard_generation,
+            last_tenancy,
         }
     }
 
@@ -102,8 +101,8 @@ impl StoreCheckpoint {
             .or((segment == at.segment && at.page > 0).then_some(at.page))
     }
 
-    pub fn includes(&self, shard_generation: ShardGeneration) -> bool {
-        self.shards.iter().any(|shard| shard.shard_generation == shard_generation)
+    pub fn includes(&self, tenancy: ShardGeneration) -> bool {
+        self.shards.iter().any(|shard| shard.tenancy == tenancy)
     }
 }
 
@@ -250,19 +249,17 @@ impl Manifest {
 
     /// The node's state at the cut.
     pub fn restore(&self, run_len: usize) -> Shards {
-        let (topology, last_shard_generation) =
-            (self.cut.topology.clone(), self.cut.last_shard_generation);
-        let mut shards = Shards { topology, last_shard_generation, run_len, ..Shards::default() };
+        let (topology, last_tenancy) = (self.cut.topology.clone(), self.cut.last_tenancy);
+        let mut shards = Shards { topology, last_tenancy, run_len, ..Shards::default() };
         for saved in &self.cut.shards {
-            let (shard_generation, log) = (saved.shard_generation, saved.log.clone());
-            let gaps =
-                self.gaps.iter().filter(|gap| gap.0 == shard_generation).map(|gap| gap.1).collect();
-            let mut shard = Shard { shard_generation, log, gaps, ..Shard::default() };
+            let (tenancy, log) = (saved.tenancy, saved.log.clone());
+            let gaps = self.gaps.iter().filter(|gap| gap.0 == tenancy).map(|gap| gap.1).collect();
+            let mut shard = Shard { tenancy, log, gaps, ..Shard::default() };
             for &(tag, passed, held) in &saved.tags {
                 let tail = shard.tails.0.entry(tag).or_default();
                 (tail.passed, tail.streamed, tail.held, tail.filed) = (passed, passed, held, held);
             }
-            if let Some(trims) = self.trims.0.get(&shard_generation) {
+            if let Some(trims) = self.trims.0.get(&tenancy) {
                 for (&tag, &through) in &trims.points {
                     shard.trim(tag, through);
                 }

@@ -22,7 +22,7 @@ use super::{FileName, Page};
 
 /// Where some tags' slices can be found.
 pub(super) struct Snapshot {
-    pub shard_generation: ShardGeneration,
+    pub tenancy: ShardGeneration,
     /// Runs from memory, each with its tag and the stamp to start after.
     pub runs: Vec<(Tag, Stamp, Run)>,
     /// The tags to look for in tables, in order, each with the stamp to start after.
@@ -128,9 +128,7 @@ impl Snapshot {
         let tables = if self.filed.is_empty() { &[][..] } else { &self.tables };
         let all =
             tables.iter().flat_map(|table| table.sections.iter().map(move |it| (&**table, it)));
-        all.filter(|(_, section)| {
-            section.shard_generation == self.shard_generation && self.wants(section)
-        })
+        all.filter(|(_, section)| section.tenancy == self.tenancy && self.wants(section))
     }
 
     fn wants(&self, section: &Section) -> bool {

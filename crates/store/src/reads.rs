@@ -199,8 +199,7 @@ impl Store {
         if let Question::Lacking(_) | Question::Read { stops_at_gaps: false, .. } = question {
             Arc::make_mut(&mut tables).retain(|it| !self.maintenance.kept.contains_key(&it.number));
         }
-        let mut snapshot =
-            Snapshot { shard_generation: shard.shard_generation, runs, filed, tables, through };
+        let mut snapshot = Snapshot { tenancy: shard.tenancy, runs, filed, tables, through };
         let (mut needs, mut gaps) = (WriteSeq::default(), Vec::new());
         for (tag, after) in tags {
             gaps.extend(shard.gaps.of(tag).filter_map(|gap| gap.within(after, through)));
@@ -244,9 +243,8 @@ impl Store {
 
     pub(super) fn handle_query(&mut self, query: Query, result: Result<Reply, QueryError>) {
         self.reads.running -= 1;
-        let shard_generation =
-            self.shards.present.get(&query.shard).map(|shard| shard.shard_generation);
-        let is_present = shard_generation == Some(query.snapshot.shard_generation);
+        let tenancy = self.shards.present.get(&query.shard).map(|shard| shard.tenancy);
+        let is_present = tenancy == Some(query.snapshot.tenancy);
         let is_stale = query.table_set_version != self.table_set.version();
         match result {
             Ok(reply) => self.answer(query, reply),
@@ -279,14 +277,10 @@ impl Store {
         if let Reply::Listed(listed) = &reply
             && let Question::Lacking(slices) = query.question
         {
-            return self.finish_import(
-                (query.shard, query.snapshot.shard_generation),
-                slices,
-                listed,
-            );
+            return self.finish_import((query.shard, query.snapshot.tenancy), slices, listed);
         }
         let (ticket, shard) = (query.ticket, self.shards.present.get(&query.shard));
-        let shard = shard.filter(|shard| shard.shard_generation == query.snapshot.shard_generation);
+        let shard = shard.filter(|shard| shard.tenancy == query.snapshot.tenancy);
         let event = match (reply, &query.question) {
             (Reply::Page(page), Question::Read { tags, .. }) => {
                 let checked = shard.map_or(Ok(()), |shard| check_trims(shard, tags));

@@ -142,8 +142,8 @@ fn recover(
 
     let mut recovered = Recovered { topology: shards.topology.clone(), shards: BTreeMap::new() };
     for (&id, shard) in &mut shards.present {
-        let trims = manifest.trims.0.get(&shard.shard_generation);
-        if let Some(trims) = trims.filter(|_| manifest.cut.includes(shard.shard_generation)) {
+        let trims = manifest.trims.0.get(&shard.tenancy);
+        if let Some(trims) = trims.filter(|_| manifest.cut.includes(shard.tenancy)) {
             shard.log.ballot.catch_up_with(trims.ballot);
         }
         recovered.shards.insert(id, read_log(&pages, &mut shard.log)?);
@@ -331,14 +331,12 @@ impl Replay<'_> {
         if batch.number != self.next_batch {
             return false;
         }
-        let ends = |raft_summaries: RaftSummaries| {
-            let ends = raft_summaries.into_iter().map(|(shard, standing)| (shard, standing.end));
+        let ends = |standings: RaftSummaries| {
+            let ends = standings.into_iter().map(|(shard, standing)| (shard, standing.end));
             ends.filter(|(_, end)| *end != LogEnd::default())
         };
         let follows = match wal_frame::frames(&batch.payload).next() {
-            Some((Head::RollCall(before), _)) => {
-                ends(before).eq(ends(self.shards.raft_summaries()))
-            }
+            Some((Head::RollCall(before), _)) => ends(before).eq(ends(self.shards.standings())),
             _ => false,
         };
         if !follows {
@@ -387,18 +385,16 @@ impl Replay<'_> {
     /// Learns what it can from a batch that cannot be applied.
     fn hear(&mut self, batch: &Found, is_whole: bool) {
         let mut frames = wal_frame::frames(&batch.payload);
-        let Some((Head::RollCall(mut raft_summaries), _)) = frames.next() else { return };
+        let Some((Head::RollCall(mut standings), _)) = frames.next() else { return };
         for (head, data) in frames.filter(|_| is_whole) {
             match head {
                 Head::Entry { shard, end, .. }
                 | Head::Pointer { shard, end, .. }
                 | Head::Reset { shard, end } => {
-                    raft_summaries.entry(shard).or_default().end = end;
+                    standings.entry(shard).or_default().end = end;
                 }
-                Head::Ballot(shard, ballot) => {
-                    raft_summaries.entry(shard).or_default().ballot = ballot
-                }
-                Head::Remove(shard) => drop(raft_summaries.remove(&shard)),
+                Head::Ballot(shard, ballot) => standings.entry(shard).or_default().ballot = ballot,
+                Head::Remove(shard) => drop(standings.remove(&shard)),
                 Head::Topology => self.shards.topology = Some(batch.payload[data].to_vec().into()),
                 Head::RollCall(_)
                 | Head::Import { .. }
@@ -410,7 +406,7 @@ impl Replay<'_> {
         }
         let next_batch = batch.number + u64::from(is_whole);
         if next_batch > self.witness.next_batch {
-            *self.witness = SyncProof { next_batch, raft_summaries };
+            *self.witness = SyncProof { next_batch, standings };
         }
     }
 
@@ -421,22 +417,20 @@ impl Replay<'_> {
 
     fn finish(mut self) -> Shards {
         if self.newest_batch <= self.next_batch || self.witness.next_batch < self.next_batch {
-            *self.witness = SyncProof {
-                next_batch: self.next_batch,
-                raft_summaries: self.shards.raft_summaries(),
-            };
+            *self.witness =
+                SyncProof { next_batch: self.next_batch, standings: self.shards.standings() };
             return self.shards;
         }
-        let raft_summaries = &mut self.witness.raft_summaries;
+        let standings = &mut self.witness.standings;
         tracing::warn!(
             batch = self.next_batch,
             "synced writes are damaged; peers must resend them"
         );
         let present: Vec<ShardId> = self.shards.present.keys().copied().collect();
-        for id in present.into_iter().filter(|id| !raft_summaries.contains_key(id)) {
+        for id in present.into_iter().filter(|id| !standings.contains_key(id)) {
             self.shards.remove(id);
         }
-        for (&id, standing) in raft_summaries {
+        for (&id, standing) in standings {
             let log = &mut self.shards.admit(id).log;
             log.ballot = standing.ballot;
             log.note_loss(standing.end);

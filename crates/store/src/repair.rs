@@ -45,12 +45,11 @@ impl Store {
 
     pub(super) fn finish_import(
         &mut self,
-        (id, shard_generation): (ShardId, ShardGeneration),
+        (id, tenancy): (ShardId, ShardGeneration),
         mut slices: Vec<Slice>,
         listed: &BTreeSet<(Tag, Stamp)>,
     ) {
-        let Some(shard) =
-            self.shards.present.get_mut(&id).filter(|it| it.shard_generation == shard_generation)
+        let Some(shard) = self.shards.present.get_mut(&id).filter(|it| it.tenancy == tenancy)
         else {
             return;
         };

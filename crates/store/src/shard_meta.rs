@@ -116,7 +116,7 @@ impl Gap {
 
 #[derive(Default)]
 pub(super) struct Shard {
-    pub shard_generation: ShardGeneration,
+    pub tenancy: ShardGeneration,
     pub log: RaftLog,
     pub tails: Lendable<ShardIndex>,
     pub retired: Spaces,
@@ -187,8 +187,8 @@ pub(super) struct ShardTrims {
 }
 
 impl Trims {
-    pub fn of(&self, shard_generation: ShardGeneration, tag: Tag) -> Stamp {
-        let trims = self.0.get(&shard_generation).filter(|it| !it.retired.has(tag));
+    pub fn of(&self, tenancy: ShardGeneration, tag: Tag) -> Stamp {
+        let trims = self.0.get(&tenancy).filter(|it| !it.retired.has(tag));
         trims.map_or(Stamp::MAX, |it| it.points.get(&tag).copied().unwrap_or_default())
     }
 }
@@ -200,7 +200,7 @@ pub(super) struct Shards {
     pub present: BTreeMap<ShardId, Shard>,
     /// Removed shards, whose slices are kept while a restart could bring them back.
     pub leaving: Vec<Shard>,
-    pub last_shard_generation: ShardGeneration,
+    pub last_tenancy: ShardGeneration,
     /// How many items have been added to tails.
     pub items: Arc<AtomicU64>,
     /// Rises whenever slices may have died.
@@ -213,8 +213,8 @@ impl Shards {
     #[inline]
     pub fn admit(&mut self, id: ShardId) -> &mut Shard {
         self.present.entry(id).or_insert_with(|| {
-            self.last_shard_generation.0 += 1;
-            Shard { shard_generation: self.last_shard_generation, ..Shard::default() }
+            self.last_tenancy.0 += 1;
+            Shard { tenancy: self.last_tenancy, ..Shard::default() }
         })
     }
 
@@ -230,7 +230,7 @@ impl Shards {
         self.present.values_mut().chain(&mut self.leaving)
     }
 
-    pub fn raft_summaries(&self) -> RaftSummaries {
+    pub fn standings(&self) -> RaftSummaries {
         let standing = |log: &RaftLog| RaftSummary { ballot: log.ballot, end: log.end() };
         self.present.iter().map(|(&id, shard)| (id, standing(&shard.log))).collect()
     }
@@ -240,7 +240,7 @@ impl Shards {
             let trimmed = shard.tails.0.iter().filter(|(_, tail)| tail.trimmed > Stamp::ZERO);
             let points = trimmed.map(|(&tag, tail)| (tag, tail.trimmed)).collect();
             let (retired, ballot) = (shard.retired.clone(), shard.log.ballot);
-            (shard.shard_generation, ShardTrims { points, retired, ballot })
+            (shard.tenancy, ShardTrims { points, retired, ballot })
         };
         Trims(self.all().map(of_shard).collect())
     }

@@ -71,7 +71,7 @@ impl Table {
 /// The outline of a section.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Section {
-    pub shard_generation: ShardGeneration,
+    pub tenancy: ShardGeneration,
     pub tags: RangeInclusive<Tag>,
     pub first: Stamp,
     pub last: Stamp,
@@ -171,12 +171,12 @@ impl TableBuilder {
     /// Adds a slice. With `data` it is moved into the table; without, it stays in its segment.
     pub fn push(
         &mut self,
-        shard_generation: ShardGeneration,
+        tenancy: ShardGeneration,
         tag: Tag,
         mut item: IndexEntry,
         data: Option<&[u8]>,
     ) {
-        let next = (shard_generation, tag, data.is_some());
+        let next = (tenancy, tag, data.is_some());
         let in_order = self.items.last().is_some_and(|last| last.stamp() < item.stamp());
         if Some(next) != self.current || !in_order || self.items.len() >= self.block_len {
             self.begin_block(next);
@@ -189,8 +189,8 @@ impl TableBuilder {
     }
 
     /// Adds a run of slices that stay in their segments, as a block that keeps its packed form.
-    pub fn push_run(&mut self, shard_generation: ShardGeneration, tag: Tag, packed: &[u8]) {
-        self.begin_block((shard_generation, tag, false));
+    pub fn push_run(&mut self, tenancy: ShardGeneration, tag: Tag, packed: &[u8]) {
+        self.begin_block((tenancy, tag, false));
         index_entry::unpack_into(packed, &mut self.items);
         self.end_block_with(|_, output| output.extend_from_slice(packed));
     }
@@ -234,7 +234,7 @@ impl TableBuilder {
 
     fn end_section(&mut self) {
         let blocks = std::mem::take(&mut self.blocks);
-        let (Some((shard_generation, ..)), Some(low), Some(high)) =
+        let (Some((tenancy, ..)), Some(low), Some(high)) =
             (self.current, blocks.first(), blocks.last())
         else {
             return;
@@ -244,7 +244,7 @@ impl TableBuilder {
         let offset = self.offset();
         postcard::to_io(&blocks, &mut self.pending).expect("a vector takes any section");
         let (tags, len) = (low.tag..=high.tag, self.offset() - offset);
-        self.table.sections.push(Section { shard_generation, tags, first, last, offset, len });
+        self.table.sections.push(Section { tenancy, tags, first, last, offset, len });
     }
 
     /// Completes the payload.

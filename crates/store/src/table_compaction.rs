@@ -41,7 +41,7 @@ pub(super) struct Input {
 /// Slices that could not be read: of any of these tags, above `after` and at or below `through`.
 #[derive(PartialEq)]
 pub(super) struct Loss {
-    pub shard_generation: ShardGeneration,
+    pub tenancy: ShardGeneration,
     pub tags: RangeInclusive<Tag>,
     pub after: Stamp,
     pub through: Stamp,
@@ -49,7 +49,7 @@ pub(super) struct Loss {
 
 /// A run of one tag's items that the new table is to have.
 struct Piece {
-    shard_generation: ShardGeneration,
+    tenancy: ShardGeneration,
     tag: Tag,
     first: Stamp,
     weight: u64,
@@ -199,30 +199,28 @@ impl TableCompaction {
         for Input { table, moves_all } in &self.inputs.clone() {
             let places: Vec<Place> = table.sections.iter().map(|it| table.place_of(it)).collect();
             for (section, bytes) in table.sections.iter().zip(self.fetch_index(pages, &places)?) {
-                let Section { shard_generation, first, last: through, .. } = *section;
+                let Section { tenancy, first, last: through, .. } = *section;
                 let blocks = match bytes.as_deref().and_then(Section::decode) {
                     Some(blocks) => blocks,
                     None => {
                         let (tags, after) = (section.tags.clone(), first.previous());
-                        losses.push(Loss { shard_generation, tags, after, through });
+                        losses.push(Loss { tenancy, tags, after, through });
                         Section::decode_start(&self.intact_start(pages, table.place_of(section))?)
                     }
                 };
                 for block in blocks {
                     let Block { tag, first, weight, layout, last, .. } = block;
-                    if last.stamp > self.trims.of(shard_generation, tag) {
+                    if last.stamp > self.trims.of(tenancy, tag) {
                         let moves = *moves_all || layout != Layout::Dense;
                         let source = Source::Table(block, table.file());
-                        pieces.push(Piece { shard_generation, tag, first, weight, moves, source });
+                        pieces.push(Piece { tenancy, tag, first, weight, moves, source });
                     }
                 }
             }
         }
         self.losses = losses;
         self.forecast_bytes = Some(pieces.iter().filter(|it| it.moves).map(|it| it.weight).sum());
-        pieces.sort_by_key(|piece| {
-            std::cmp::Reverse((piece.shard_generation, piece.tag, piece.first))
-        });
+        pieces.sort_by_key(|piece| std::cmp::Reverse((piece.tenancy, piece.tag, piece.first)));
         Ok(pieces)
     }
 
@@ -233,8 +231,8 @@ impl TableCompaction {
         by_tag.sort_by_cached_key(|runs| weigh(runs));
         let (mut pieces, mut budget) = (Vec::new(), weigh(&self.runs) / RARE_SHARE);
         for runs in by_tag {
-            let (shard_generation, tag, ref sample) = runs[0];
-            let trimmed = self.trims.of(shard_generation, tag);
+            let (tenancy, tag, ref sample) = runs[0];
+            let trimmed = self.trims.of(tenancy, tag);
             let moves = trimmed == Stamp::ZERO
                 && weigh(runs) <= budget
                 && index_entry::is_scattered(&Vec::from_iter(sample.items()), pages.page_bytes);
@@ -244,7 +242,7 @@ impl TableCompaction {
                     run.len as usize == self.block_slices && run.first > trimmed && !moves;
                 let source = if is_full { Source::FullRun } else { Source::Memory };
                 let (first, weight, source) = (run.first, run.weight, source(run.packed.clone()));
-                pieces.push(Piece { shard_generation, tag, first, weight, moves, source });
+                pieces.push(Piece { tenancy, tag, first, weight, moves, source });
             }
         }
         pieces
@@ -260,8 +258,7 @@ impl TableCompaction {
         };
         let chosen: Vec<&Piece> = pieces.iter().rev().take_while(fits).collect();
         let runs = self.load_runs(pages, &chosen)?;
-        let trims =
-            Vec::from_iter(chosen.iter().map(|it| self.trims.of(it.shard_generation, it.tag)));
+        let trims = Vec::from_iter(chosen.iter().map(|it| self.trims.of(it.tenancy, it.tag)));
         let live = |piece: &Piece, trimmed: Stamp, packed| {
             let kind = if let Source::Table(block, _) = piece.source {
                 block.kind()
@@ -279,13 +276,13 @@ impl TableCompaction {
         let places: Vec<Place> = moving.map(|item| item.place).collect();
         let mut fetched = self.fetch(pages, &places)?.into_iter();
 
-        for (piece @ &Piece { shard_generation, tag, .. }, is_whole, items) in runs() {
+        for (piece @ &Piece { tenancy, tag, .. }, is_whole, items) in runs() {
             if let Source::FullRun(packed) = &piece.source {
-                self.builder.push_run(shard_generation, tag, packed);
+                self.builder.push_run(tenancy, tag, packed);
                 continue;
             }
             let loss = |first: Stamp, through| Loss {
-                shard_generation,
+                tenancy,
                 tags: tag..=tag,
                 after: first.previous(),
                 through,
@@ -304,13 +301,13 @@ impl TableCompaction {
                 self.losses.extend(lost.take_if(|_| is_far));
                 next_offset = item.mark.end_offset();
                 if !piece.moves {
-                    self.builder.push(shard_generation, tag, item, None);
+                    self.builder.push(tenancy, tag, item, None);
                 } else if let Some(data) = fetched.next().flatten() {
-                    self.builder.push(shard_generation, tag, item, Some(&data));
+                    self.builder.push(tenancy, tag, item, Some(&data));
                     intact_bytes += item.weight();
                 } else if self.has_skipped_pages && matches!(piece.source, Source::Memory(_)) {
                     // A cut cannot wait, so the slice stays in its segment.
-                    self.builder.push(shard_generation, tag, item, None);
+                    self.builder.push(tenancy, tag, item, None);
                 } else {
                     lost.get_or_insert(loss(item.stamp(), item.stamp())).through = item.stamp();
                     intact_bytes = 0;

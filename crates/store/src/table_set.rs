@@ -285,16 +285,13 @@ fn keep_those_that_fit(tables: &mut Vec<&LiveTable>, free_bytes: u64) {
 /// What is live in a table, or `None` if that cannot be read.
 pub(super) fn survey(pages: &Pages, table: &Table, trims: &Trims) -> io::Result<Option<Weights>> {
     let sections: Vec<_> =
-        table.sections.iter().filter(|it| trims.0.contains_key(&it.shard_generation)).collect();
+        table.sections.iter().filter(|it| trims.0.contains_key(&it.tenancy)).collect();
     let places: Vec<Place> = sections.iter().map(|section| table.place_of(section)).collect();
     let mut live = Weights::default();
     for (section, bytes) in sections.into_iter().zip(pages.fetch(&places)?) {
         let Some(blocks) = bytes.as_deref().and_then(Section::decode) else { return Ok(None) };
         for block in blocks {
-            live.add(
-                block.layout,
-                block.weight_above(trims.of(section.shard_generation, block.tag)),
-            );
+            live.add(block.layout, block.weight_above(trims.of(section.tenancy, block.tag)));
         }
     }
     Ok(Some(live))

@@ -21,7 +21,7 @@ pub(super) struct KeptTable {
 
 impl Loss {
     fn includes(&self, other: &Self) -> bool {
-        self.shard_generation == other.shard_generation
+        self.tenancy == other.tenancy
             && [other.tags.start(), other.tags.end()].iter().all(|it| self.tags.contains(it))
             && self.after <= other.after
             && other.through <= self.through
@@ -69,9 +69,8 @@ impl Store {
             kept.losses.drain(..).partition(|loss| self.is_in_doubt(loss));
         let is_replaced = |loss: &Loss| replaced.iter().any(|it| it.includes(loss));
         // A shard that has been removed is not repaired, but a crash may bring it back.
-        let is_present = |loss: &Loss| {
-            self.shards.present.values().any(|it| it.shard_generation == loss.shard_generation)
-        };
+        let is_present =
+            |loss: &Loss| self.shards.present.values().any(|it| it.tenancy == loss.tenancy);
         rewrite.losses.retain(|loss| !is_replaced(loss) || !is_present(loss));
         if !rewrite.has_skipped_pages || !rewrite.losses.iter().any(is_present) {
             return true;
@@ -91,8 +90,7 @@ impl Store {
     }
 
     fn is_in_doubt(&self, loss: &Loss) -> bool {
-        let shards =
-            self.shards.present.values().filter(|it| it.shard_generation == loss.shard_generation);
+        let shards = self.shards.present.values().filter(|it| it.tenancy == loss.tenancy);
         shards.flat_map(|shard| shard.gaps.iter()).any(|gap| loss.overlaps(gap))
     }
 
@@ -107,11 +105,8 @@ impl Store {
     /// Those about a table, or only those within one of its losses.
     fn withdraw_doubts(&mut self, table: u32, loss: Option<&Loss>) {
         for (&id, shard) in &mut self.shards.present {
-            let is_meant = |gap| {
-                loss.is_none_or(|it| {
-                    it.shard_generation == shard.shard_generation && it.overlaps(gap)
-                })
-            };
+            let is_meant =
+                |gap| loss.is_none_or(|it| it.tenancy == shard.tenancy && it.overlaps(gap));
             let doubts = shard.doubts.extract_if(.., |it| it.0 == table && is_meant(it.1));
             for (_, gap @ Gap { tag, after, through }) in Vec::from_iter(doubts) {
                 shard.close_gap(gap);

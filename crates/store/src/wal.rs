@@ -245,7 +245,7 @@ impl LogWriter {
 }
 
 impl Batch {
-    fn new(start: Boundary, raft_summaries: RaftSummaries) -> Self {
+    fn new(start: Boundary, standings: RaftSummaries) -> Self {
         let (heads, frames, buffer) = Default::default();
         let mut batch = Self {
             start,
@@ -258,7 +258,7 @@ impl Batch {
             is_cached: false,
             buffer,
         };
-        batch.push(&Head::RollCall(raft_summaries), Bytes::new());
+        batch.push(&Head::RollCall(standings), Bytes::new());
         batch
     }
 

@@ -85,7 +85,7 @@ pub(super) struct RaftSummary {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct SyncProof {
     pub next_batch: u64,
-    pub raft_summaries: RaftSummaries,
+    pub standings: RaftSummaries,
 }
 
 /// What a segment's page says about its batch.

@@ -85,7 +85,7 @@ pub fn advice_on_former_results(name: &str, params: &Params, format: u32) -> Opt
         }
     };
     Some(format!(
-        "job {name} keeps some results of the release that started it, which docs/sql.md lists. {remedy}"
+        "job {name} keeps some results of the release that started it, which docs/upgrading.md lists. {remedy}"
     ))
 }
 
