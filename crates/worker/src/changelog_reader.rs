@@ -21,6 +21,8 @@ const STANDBY_PUSH_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct ChangelogReader {
     tag: Tag,
+    /// Which follower serves a read without end.
+    followed_at: Source,
     read: Option<ReadKey>,
     queue: VecDeque<Slice>,
     /// The last marker that was applied.
@@ -79,10 +81,12 @@ pub(super) fn starting_at(stamp: Stamp) -> Start {
 }
 
 impl ChangelogReader {
+    /// A reader of a task's own changelog. A standby runs beside the next leader, so it follows that node.
     pub fn new(tag: Tag) -> Self {
         let queue = VecDeque::new();
         Self {
             tag,
+            followed_at: Source::NextLeader,
             read: None,
             queue,
             applied: None,
@@ -91,6 +95,12 @@ impl ChangelogReader {
             from_recent: None,
             recent_start: None,
         }
+    }
+
+    /// A reader of a parent's changelog in a rescale. Many new tasks read the same one at once, and a node limits
+    /// the rate of replays, so all followers share them.
+    pub fn of_parent(tag: Tag) -> Self {
+        Self { followed_at: Source::Follower, ..Self::new(tag) }
     }
 
     pub fn applied(&self) -> Option<Position> {
@@ -157,7 +167,7 @@ impl ChangelogReader {
             from,
             through,
             source: if through.is_none() && source == Source::Follower {
-                Source::NextLeader
+                self.followed_at
             } else {
                 source
             },
@@ -216,5 +226,42 @@ impl ChangelogReader {
     pub fn close(&mut self, link: &mut TaskSession<'_>) {
         self.read.take().into_iter().for_each(|read| link.close_read(read));
         self.queue.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tagline_log::protocol::Request;
+    use tagline_log::{NodeId, Placement, Session, Topology, Transmit};
+    use tagline_metadata::{JobId, TaskId};
+
+    use super::*;
+
+    /// How many of ten readers of one changelog go to each node. Node 1 leads.
+    fn reads_by_node(new_reader: fn(Tag) -> ChangelogReader) -> Vec<(u32, usize)> {
+        let (home, nodes) = (ShardId(1), [1, 2, 3].map(NodeId));
+        let mut topology = Topology::default();
+        topology.nodes.extend(nodes.map(|node| (node, String::new())));
+        topology.shards.insert(home, Placement::new(nodes.into()));
+        let (session, owners) = (&mut Session::new(topology, 0), &mut Default::default());
+        for index in 0..10 {
+            let link = &mut TaskSession { session, owners, task: TaskId { job: JobId(1), index } };
+            new_reader(Tag::local(home, 1, 0)).read(link, None, Source::Follower);
+        }
+        let mut reads = BTreeMap::new();
+        while let Some(transmit) = session.poll_transmit() {
+            if let Transmit::Send(node, Request::Subscribe(..)) = transmit {
+                *reads.entry(node.0).or_default() += 1;
+            }
+        }
+        Vec::from_iter(reads)
+    }
+
+    #[test]
+    fn new_tasks_share_the_followers_and_standbys_read_from_the_next_leader() {
+        assert_eq!(reads_by_node(ChangelogReader::of_parent), [(2, 5), (3, 5)]);
+        assert_eq!(reads_by_node(ChangelogReader::new), [(2, 10)]);
     }
 }

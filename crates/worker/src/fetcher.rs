@@ -13,6 +13,8 @@ pub(super) struct Reads(usize, Source);
 
 /// Nobody waits for a standby's indexes, and entering them at full speed would delay the tasks beside it.
 pub(super) const STANDBY_INDEXES: Reads = Reads(2, Source::NextLeader);
+/// The same goes for a parent's in a rescale, but many new tasks read those, so all followers share them.
+pub(super) const PARENT_INDEXES: Reads = Reads(2, Source::Follower);
 /// Events wait for those of a takeover. They are large, so all replicas' links are used.
 pub(super) const TAKEOVER_INDEXES: Reads = Reads(12, Source::AnyReplica);
 /// A block is small and holds up events, so it comes from the leader, like the task's input.
@@ -95,12 +97,13 @@ impl Fetcher {
         &mut self,
         link: &mut TaskSession<'_>,
         task: &mut Task,
+        reads: Reads,
     ) -> Result<bool, TaskError> {
         if !std::mem::replace(&mut self.has_asked_for_indexes, true) {
             task.fetch_indexes();
         }
         self.receive(link, task)?;
-        self.send(link, task, STANDBY_INDEXES);
+        self.send(link, task, reads);
         Ok(!task.is_fetching())
     }
 

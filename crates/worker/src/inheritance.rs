@@ -13,7 +13,7 @@ use tagline_log::{Answer, CallId, Failure, ReadKey, Source};
 use tagline_metadata::Job;
 
 use super::changelog_reader::{ChangelogReader, Goal};
-use super::fetcher::Fetcher;
+use super::fetcher::{Fetcher, PARENT_INDEXES};
 use super::task_session::TaskSession;
 
 /// The reads start over this much time for each task of the larger generation.
@@ -54,7 +54,7 @@ impl Inheritance {
 
     fn with_spread(now: Duration, task: &mut Task, spread: Duration) -> Self {
         let readers = task.parents().map(|parent| ParentReader {
-            replay: ChangelogReader::new(parent.changelog()),
+            replay: ChangelogReader::of_parent(parent.changelog()),
             starts_at: now + start_delay(parent.id().index, spread),
             goal: None,
             fetcher: Fetcher::default(),
@@ -168,7 +168,7 @@ impl ParentReader {
         if is_closing && !std::mem::replace(&mut self.is_close_behind, true) {
             self.replay.read_without_delay(link);
         }
-        self.fetcher.fetch_indexes(link, parent)
+        self.fetcher.fetch_indexes(link, parent, PARENT_INDEXES)
     }
 }
 

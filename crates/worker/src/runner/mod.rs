@@ -434,7 +434,7 @@ impl Runner {
                 if replay.follow(link, task, *goal)?
                     && self.report.phase != Phase::Following
                     && !task.is_inheriting()
-                    && self.fetcher.fetch_indexes(link, task)?
+                    && self.fetcher.fetch_indexes(link, task, fetcher::STANDBY_INDEXES)?
                 {
                     self.report.phase = Phase::Following;
                 }
