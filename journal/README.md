@@ -152,6 +152,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 | --- | --- | --- |
 | [no-mesh](no-mesh.md) | Up to 128 nodes, each leads. Nodes ask a few neighbours, and close unused connections. | Among 100 idle nodes, each had 254 connections, and now has 14. |
 | [detecting-once](detecting-once.md) | A new controller and a new reader build on the timeout that Raft has sat out. | A dark rack's tasks waited for three timeouts in a row. |
+| [rescale-reads](rescale-reads.md) | A rescale's new tasks read from all followers again. | They all read from one, and a busy job's rescale took 14 s instead of 9. |
 | [at-full-size](at-full-size.md) | Where the time goes on separate machines, from 2,000,000 to 20,000,000 events/s. | The median is 1.6 times the limit. Busy hosts set the tail, and a takeover's indexes the cost of a failure. |
 | [crowds](crowds.md) | In a cluster of over 64 nodes, callers spare the control shard's machines. | 497 machines of one core start in 44 s. The controller's loss costs 6 s among 250, where it cost 19, and 12 s among 497. |
 | [slow-links](slow-links.md) | A node whose round trips are far longer than its peers' loses its work. | A link that only queued was never noticed. |

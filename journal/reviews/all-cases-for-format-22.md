@@ -1,7 +1,7 @@
 # All the cases, and what users of 0.5.0 have, on a build with format 22
 
 This is a model's review of a release build of `5e605ce1`. Of the 395 cases in `tests/cases`, 382 held, the known issue showed, and 12 failed. Of the 42 acceptance cases, 38 held.
-None showed a loss or a wrong answer. One rescale takes twice as long as in 0.5.0, and that is still so. Six cases needed mending, two breaks were missing from the changelog, and the crates could not be packaged.
+None showed a loss or a wrong answer. One rescale took twice as long as in 0.5.0, which was [traced later](../rescale-reads.md). Six cases needed mending, two breaks were missing from the changelog, and the crates could not be packaged.
 
 Other work kept the load between 60 and 320 on 32 cores. The clusters' folders were in memory, except for `odd-records-come-back-exactly`.
 
@@ -28,6 +28,8 @@ By those costs the whole takes 20 minutes on 32 cores. That is an estimate, sinc
 
 So the difference comes with io_uring, which is now the default. Each of the 64 new tasks reads all of a changelog that grows by 10 MB a second, from one node, and catches up only with what that node can serve beyond 640 MB a second.
 A small cost in that node would therefore double the time. That is a guess, and no profile was taken. The 64 restarts that the case counts come in the first second, also in 0.5.0, and are not the old bug.
+
+[Later runs on an idle machine](../rescale-reads.md) showed that io_uring makes no difference, and found another cause.
 
 ## Scripts that were outdated
 
