@@ -13,3 +13,5 @@ A shorter horizon would only make honest readers wait. The expected failure is `
 
 **The argument was checked** by a separate review, and does not show that no fix exists. Nodes could tell each other their highest stamp, and refuse a push beyond the highest that they have heard. The cap must have no slack, or a reader raises it step by step.
 An honest reader of a quiet shard would then wait for that news, on the path of every job's latency, and for ever across a cut between two nodes. It was not built, since a push has no known harm.
+
+Since adjustments are judged by their positions, a push is [no longer harmless](../reviews/staged-indexes-and-refund-order.md): by reading, it lets timing decide a refund that is too large.
