@@ -31,4 +31,12 @@ Now a reader is told whether it reads its task's own changelog or a parent's, an
 **The fix has not been timed on an idle machine**, so we have not shown that this cause explains all of the difference. At a load of over 200 on 32 cores, the case did not end within its 60 s with the fix, without it, or on 0.5.0.
 All three nodes served reads in each of those runs, also without the fix, so they show nothing either way.
 
+At a load of about 60, it held once on each build. The load was falling and the builds differ, so only the spread of the reads can be compared.
+
+| build | seconds | GiB that each node read |
+| --- | --- | --- |
+| with the fix, lightly optimised | 25 | 13.0, 6.1, 4.1 |
+| without it, a release build | 24 | 17.3, 4.3, 0.7 |
+| 0.5.0, lightly optimised | 21 | 11.2, 4.6, 2.6 |
+
 Each new task still reads its parent's whole changelog, and keeps only its own keys. One read for all the new tasks of a worker would cut the bytes here by a factor of 32. It was not tried.
