@@ -17,6 +17,8 @@ from .history import History
 from .test_avalanches import T, Billing
 from .wire import EARLIEST, LATEST, Connection, batch, record
 
+from table_parity import spoil_parity  # `cluster` has put its folder on the path.
+
 OFFSET_OUT_OF_RANGE = 1
 NODES = ["node-1", "node-2", "node-3"]
 
@@ -65,6 +67,7 @@ class SmallPrint(Billing):
                     for found in re.finditer(b"K{1000,}", file.read()):  # record 10
                         file.seek(found.start() + 500)
                         file.write(b"?")
+                        spoil_parity(path)
         until = time.time() + 15
         while time.time() < until:
             for node in NODES:

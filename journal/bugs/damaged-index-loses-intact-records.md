@@ -14,6 +14,9 @@ If that fails, a rewrite keeps what a block or a section lists before its first 
 **A read that fails.** The repair at first took a page that the disk failed to read for a second bad page. It then gave up the index, and the rewrite deleted the table, although the next read might have succeeded.
 It could not change any data, since such a page fails its checksum. Now every read of a rewrite keeps the table while a page is unreadable. `parity_that_cannot_be_read_for_a_while_still_mends_its_table` failed before.
 
+**Records in the table.** The parity covers the slices that were moved into a table too, but at first a rewrite mended only the index. One bad page then cost 3 of 60 slices, as [a review](../reviews/write-paths-and-a-followed-registry.md) found.
+Now a rewrite mends whatever it reads from a table. Segments have no parity. Tests that lose a record on purpose also damage the parity of its table (`tests/harness/table_parity.py`), so they lose the same records wherever those lie.
+
 **Options.** A second copy of the index would double what every checkpoint writes of it. An absolute base for each page would not save what the bad page itself lists.
 Parity for large tables only would leave a quiet store, whose tables are all small, as it was.
 
@@ -23,6 +26,6 @@ That test has a checkpoint every 512 KiB, where a node has one every 256 MiB or 
 **What remains.** With three bad pages in one table, or in a table from before format 22, what a bad page of the index lists is still lost, and so is the rest of its block or section. Nothing marks where the next entry begins,
 and the slices cannot be found without the index: those that were moved into a table have no headers, and those in segments have no offsets.
 
-**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of a table in turn, with 1, 7 and 60 tags, and each pair of pages, and loses none of 60 slices. Its last test is expected to fail, for what remains.
+**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of a table in turn, with 1, 7 and 60 tags, and each pair of pages, and loses none of 60 slices. It does the same to a table that holds its slices. Its last test is expected to fail, for what remains.
 
-**Cost.** 8 KiB for each table. A table with a damaged index is read whole.
+**Cost.** 8 KiB for each table. A damaged table is read whole, once for each 16 MiB of its rewrite that meets the damage.

@@ -8,10 +8,10 @@ A model that wrote none of this code read where the newest features meet older o
 | --- | --- | --- | --- |
 | A followed registry's server that was a second behind left a schema without its reference, for good. | None of 20 acknowledged clicks was charged, in both runs. | All were. | [Fixed](../bugs/lagging-registry-server-loses-clicks.md). |
 | The quickest of a registry's servers could deny a schema that another had. | 10 of 20 were charged, in both runs. | All were. | Fixed, as above. |
-| Parity mends a table's index, but not the records that were moved into the table. | On a lone node, one page of each table was damaged. `status` reported lost records after both restarts, and 7,752 of 60,000 impressions were out of reach after the second. In a test of the store, one bad page costs 3 of 60 slices. | Tables that are only an index lose nothing, in the store's tests. | Open, with a test that is expected to fail. |
+| Parity mends a table's index, but not the records that were moved into the table. | On a lone node, one page of each table was damaged. `status` reported lost records after both restarts, and 7,752 of 60,000 impressions were out of reach after the second. In a test of the store, one bad page costs 3 of 60 slices. | Tables that are only an index lose nothing, in the store's tests. | [Fixed](../bugs/damaged-index-loses-intact-records.md). |
 
 The last needs the same records to be damaged on every replica, which the guarantees assume away. Its fix takes two lines in `table_compaction.rs`: `gather` calls `fetch_index` where it calls `fetch`, and that passes over places in segments.
-The store's tests of damaged indexes pass with it, and so does the new one. It has not landed, because several fault tests set their scenes by damaging one byte of a record wherever it lies. Those may then lose nothing, and were not run with it.
+The store's tests of damaged indexes pass with it, and so does the new one. It landed later, because several fault tests set their scenes by damaging one byte of a record wherever it lies, and first had to damage the parity too.
 
 By reading, one documented wrong answer remains. A cluster that follows a second registry keeps the first one's meaning of each id that it has copied, and `tagline settings` does not compare them.
 

@@ -4,6 +4,7 @@ import time
 
 from harness import eventually, no_scene
 from postgres_server import IS_CONTROL, SinkSite
+from table_parity import spoil_parity
 
 # isort: split
 from confluent_kafka.admin import AdminClient, NewTopic
@@ -35,6 +36,7 @@ def lose_survivors(site: SinkSite) -> set[int]:
             if damaged != data:
                 with file.open("r+b") as opened:
                     opened.write(damaged)
+                spoil_parity(file)
         site.start(1)
         site.settles(6)
 

@@ -17,6 +17,8 @@ from confluent_kafka.admin import AdminClient, NewTopic
 
 # The checker would take the cases' module of the same name for this one.
 harness: Any = __import__("harness")
+# Importing that has put tests/harness on the path.
+spoil_parity = __import__("table_parity").spoil_parity
 
 SOURCES = Path(__file__).with_name("consumers")
 LIBRARIES = [
@@ -111,6 +113,7 @@ class Gaps(unittest.TestCase):
             with contextlib.suppress(FileNotFoundError, IsADirectoryError), path.open("r+b") as file:
                 for found in re.finditer(DOOMED, file.read()):
                     os.pwrite(file.fileno(), b"?", found.start())
+                    spoil_parity(path)
 
     def start_consumers(self, label: str) -> dict[str, Any]:
         return {it.name: it.consume(self.cluster.addresses[0], TOPIC, f"{it.name}-{label}") for it in LIBRARIES}

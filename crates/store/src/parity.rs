@@ -1,6 +1,7 @@
 //! A table ends with two parity pages, from which any two damaged pages can be worked out again, as in RAID 6.
 //!
-//! They are there for the index. One page of that lists hundreds of intact slices, which nothing else can find.
+//! They cover the slices that were moved into the table, but matter most for the index. One page of that lists
+//! hundreds of intact slices, which nothing else can find.
 //! The first is the exclusive or of all pages before it. The second is a sum of all pages before it too, in which
 //! a page that has `n` others after it is multiplied by `x^n`, word by word, in GF(2^32). No two pages share a factor.
 //! Their labels mark them, since tables from before format 22 have none. No index points into them.

@@ -1,9 +1,9 @@
 //! Making one table, a small step at a time, from runs in memory or from other tables.
 //!
 //! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
-//! slices are left out; damaged ones are left out and reported. A damaged section or block is mended
-//! from the table's [parity](super::parity), since no peer may have its slices either. If that fails,
-//! what lies before its first bad page is kept.
+//! slices are left out. Whatever is damaged in a table is mended from its [parity](super::parity), since
+//! no peer may have those slices either. Slices that stay damaged are left out and reported. Of a section
+//! or block that stays damaged, what lies before its first bad page is kept.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
@@ -198,7 +198,7 @@ impl TableCompaction {
         let (mut pieces, mut losses) = (self.list_runs(pages), Vec::new());
         for Input { table, moves_all } in &self.inputs.clone() {
             let places: Vec<Place> = table.sections.iter().map(|it| table.place_of(it)).collect();
-            for (section, bytes) in table.sections.iter().zip(self.fetch_index(pages, &places)?) {
+            for (section, bytes) in table.sections.iter().zip(self.fetch_mended(pages, &places)?) {
                 let Section { tenancy, first, last: through, .. } = *section;
                 let blocks = match bytes.as_deref().and_then(Section::decode) {
                     Some(blocks) => blocks,
@@ -274,7 +274,7 @@ impl TableCompaction {
         };
         let moving = runs().filter(|(piece, ..)| piece.moves).flat_map(|(.., items)| items);
         let places: Vec<Place> = moving.map(|item| item.place).collect();
-        let mut fetched = self.fetch(pages, &places)?.into_iter();
+        let mut fetched = self.fetch_mended(pages, &places)?.into_iter();
 
         for (piece @ &Piece { tenancy, tag, .. }, is_whole, items) in runs() {
             if let Source::FullRun(packed) = &piece.source {
@@ -338,8 +338,8 @@ impl TableCompaction {
         }
     }
 
-    /// Fetches sections or blocks of the inputs, and mends those that it can.
-    fn fetch_index(
+    /// Fetches sections, blocks or slices, and mends what it can of those that lie in an input.
+    fn fetch_mended(
         &mut self,
         pages: &Pages,
         places: &[Place],
@@ -348,7 +348,8 @@ impl TableCompaction {
         let mut repairs = BTreeMap::new();
         for (bytes, &place) in fetched.iter_mut().zip(places).filter(|(it, _)| it.is_none()) {
             let input = self.inputs.iter().find(|it| it.table.file() == place.file);
-            let table = input.expect("an index is an input's").table.clone();
+            // Otherwise it lies in a segment, which has no parity.
+            let Some(table) = input.map(|it| it.table.clone()) else { continue };
             let repair = match repairs.entry(place.file) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(unknown) => {
@@ -377,7 +378,7 @@ impl TableCompaction {
             Source::Table(block, file) => Some(block.place_in(*file)),
         };
         let places = Vec::from_iter(pieces.iter().filter_map(place));
-        let mut blocks = self.fetch_index(pages, &places)?.into_iter();
+        let mut blocks = self.fetch_mended(pages, &places)?.into_iter();
         let load = |piece: &&Piece| {
             let (packed, is_whole) = match &piece.source {
                 Source::Memory(packed) | Source::FullRun(packed) => (packed.clone(), true),

@@ -244,7 +244,9 @@ fn repairs_leave_no_second_copies_however_often_a_disk_is_damaged() {
         let files = stage.disk(rotten).list().unwrap();
         for (file, len) in files.into_iter().filter(|it| matches!(it.0, FileName::Table(_))) {
             let page_bytes = u64::from(StoreConfig::tiny().page_bytes);
-            for page in (0..len.div_ceil(page_bytes)).rev().step_by(16) {
+            // The last two are its parity, which would mend the others.
+            let pages = (0..len.div_ceil(page_bytes)).rev();
+            for page in pages.clone().take(2).chain(pages.skip(2).step_by(16)) {
                 stage.disk(rotten).flip_bit_at(file, page * page_bytes + 20);
             }
         }

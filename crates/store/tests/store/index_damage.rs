@@ -1,4 +1,4 @@
-//! Damage to a table's index, which leaves the bytes of its slices intact.
+//! Damage to a table's pages, and what its parity mends.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::harness::{Harness, SHARD, tag};
 const SLICES: usize = 60;
 const PARITY_PAGES: u64 = 2;
 
-/// A store whose slices are filed in one table that is only an index.
+/// A store whose slices are filed, and one of its tables.
 struct Filed {
     disk: MemoryDisk,
     rig: Harness,
@@ -26,6 +26,7 @@ fn page_start(page: u64) -> u64 {
     page * u64::from(StoreConfig::tiny().page_bytes)
 }
 
+/// There is one table, and it is only an index.
 fn filed(tags: u32) -> Filed {
     let (disk, never) = (MemoryDisk::new(0), Duration::from_secs(3600));
     let config = StoreConfig {
@@ -47,6 +48,24 @@ fn filed(tags: u32) -> Filed {
     let [(table, len)] = tables[..] else { panic!("{tables:?}") };
     assert!(len < 100 * SLICES as u64, "slices were moved into the table");
     Filed { disk, rig, tags, written, table, pages: len / page_start(1) }
+}
+
+/// The table holds the slices too, because their segments had become mostly waste.
+fn moved() -> Filed {
+    let disk = MemoryDisk::new(0);
+    let mut rig = Harness::with(Arc::new(disk.clone()), StoreConfig::tiny());
+    rig.store.note_format(22);
+    let write = |nth| rig.write(&[(tag(nth % 3), 40), (tag(3), 600)]).remove(0);
+    let written = Vec::from_iter((0..SLICES as u32).map(write));
+    rig.store.trim(SHARD, tag(3), written[SLICES - 1].mark.stamp);
+    rig.settle();
+    let holds_a_slice = |&(file, len): &(FileName, u64)| {
+        let (mut bytes, part) = (vec![0; len as usize], &written[0].data[..16]);
+        disk.read(file, 0, &mut bytes).unwrap();
+        matches!(file, FileName::Table(_)) && bytes.windows(16).any(|it| it == part)
+    };
+    let (table, len) = disk.list().unwrap().into_iter().find(holds_a_slice).unwrap();
+    Filed { disk, rig, tags: 3, written, table, pages: len / page_start(1) }
 }
 
 impl Filed {
@@ -118,30 +137,22 @@ fn no_two_damaged_pages_of_one_table_lose_a_slice() {
 }
 
 #[test]
-#[should_panic(expected = "has cost slices")]
-fn known_issue_parity_does_not_mend_slices_that_were_moved_into_a_table() {
-    let moved = || {
-        let disk = MemoryDisk::new(0);
-        let mut rig = Harness::with(Arc::new(disk.clone()), StoreConfig::tiny());
-        rig.store.note_format(22);
-        let write = |nth| rig.write(&[(tag(nth % 3), 40), (tag(3), 600)]).remove(0);
-        let written = Vec::from_iter((0..SLICES as u32).map(write));
-        // Their segments are then mostly waste.
-        rig.store.trim(SHARD, tag(3), written[SLICES - 1].mark.stamp);
-        rig.settle();
-        let holds_a_slice = |&(file, len): &(FileName, u64)| {
-            let (mut bytes, part) = (vec![0; len as usize], &written[0].data[..16]);
-            disk.read(file, 0, &mut bytes).unwrap();
-            matches!(file, FileName::Table(_)) && bytes.windows(16).any(|it| it == part)
-        };
-        let (table, len) = disk.list().unwrap().into_iter().find(holds_a_slice).unwrap();
-        Filed { disk, rig, tags: 3, written, table, pages: len / page_start(1) }
-    };
-    for page in 0..moved().pages {
-        let store = moved();
-        store.damage(&[page]);
-        assert_eq!(store.salvaged(), SLICES, "page {page} has cost slices");
+fn no_one_or_two_damaged_pages_lose_a_slice_that_was_moved_into_their_table() {
+    let pages = moved().pages;
+    for last in 0..pages {
+        for damaged in (0..last).map(|first| vec![first, last]).chain([vec![last]]) {
+            let store = moved();
+            store.damage(&damaged);
+            assert_eq!(store.salvaged(), SLICES, "{damaged:?}");
+        }
     }
+}
+
+#[test]
+fn moved_slices_that_parity_cannot_mend_are_reported() {
+    let store = moved();
+    store.damage(&[0, store.pages - 2, store.pages - 1]);
+    assert!((1..SLICES).contains(&store.salvaged()));
 }
 
 #[test]
