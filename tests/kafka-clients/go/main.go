@@ -70,8 +70,7 @@ func consume(options []kgo.Opt, topic, group string) {
 }
 
 func transact(options []kgo.Opt, topic, id string) {
-	// By default it gives up if a node dies between accepting a connection and answering on it.
-	client, err := kgo.NewClient(append(options, kgo.TransactionalID(id), kgo.AlwaysRetryEOF())...)
+	client, err := kgo.NewClient(append(options, kgo.TransactionalID(id))...)
 	check(err)
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		label, wish, _ := strings.Cut(lines.Text(), " ")
