@@ -24,7 +24,8 @@ A judge that has never failed shows little. So every right run ends with about 5
 It has two runs side by side, because an upgrade and a restore in turn would not fit into four minutes on a busy machine. Its seeds are fixed, and only its timing varies.
 
 The first version called `tagline wait` after each restart of the upgrade, as the manual says. That took up to 150 s for twelve restarts, and failed once in three runs: at a load of 300, one node's syncs took over 100 ms,
-the node rightly avoided leading, and `wait` said so for two minutes. That is a verdict on the machine. The script now waits until the process is up, all replicas are in sync and all tasks run. The next restart thus comes sooner, and the upgrade takes about 25 s.
+the node rightly avoided leading, and `wait` said so for two minutes. That is a verdict on the machine. With `--hasty`, the short form waits only until the process is up, all replicas are in sync and all tasks run. The next restart thus comes sooner, and the upgrade takes about 25 s.
+The long form [still calls `tagline wait`](reviews/changed-tests-for-format-22.md), as it always has.
 
 ## Runs
 

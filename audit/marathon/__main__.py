@@ -117,7 +117,7 @@ class Marathon(Faults):
             if options.full_stop:
                 upgrade.stop_everything(cluster, options.tagline)
             else:
-                upgrade.roll(cluster, options.tagline, self.random)
+                upgrade.roll(cluster, options.tagline, self.random, options.hasty)
         faults, routine = [it for it in options.faults if "tellers" not in it], [it for it in options.routine if it not in ONLY_WHEN_UPGRADED]
         self._disturb(options.unfinished_rounds, faults, routine)
         upgrade.finish(cluster, self.random)
@@ -206,6 +206,7 @@ def arguments() -> argparse.Namespace:
     add("--tagline", default="target/release/tagline", help="the program")
     add("--released", help="the last release, which starts the cluster and is upgraded under load")
     add("--full-stop", action="store_true", help="the upgrade kills every process at once, and does not restart them in turn")
+    add("--hasty", action="store_true", help="the upgrade does not run `tagline wait` after each restart, so it is quicker and checks less")
     add("--unfinished-rounds", type=int, default=1, help="rounds before `upgrade finish`")
     add("--franz-teller", default="target/marathon/franz-teller", help="the program in franz/")
     add("--seed", type=int, default=random.randrange(10**6), help="an odd one gives every task a standby")

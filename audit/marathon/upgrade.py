@@ -20,7 +20,7 @@ def _is_whole(cluster: LocalCluster, pids: set[int]) -> bool:
             and all(task["phase"] == "running" for task in status["tasks"]))
 
 
-def roll(cluster: LocalCluster, program: str, chance: random.Random) -> None:
+def roll(cluster: LocalCluster, program: str, chance: random.Random, is_hasty: bool) -> None:
     """Restarts a node and a worker with this program, the same with the release again, and then all with this program. Half are killed."""
     release, pids = cluster.program, cluster.children()
     pioneers = [chance.choice([name for name in sorted(pids) if name.startswith(role)]) for role in ("node", "worker")]
@@ -31,6 +31,8 @@ def roll(cluster: LocalCluster, program: str, chance: random.Random) -> None:
                 wait_for(f"{name} to stop", lambda name=name: not running(pids[name]))
                 pids[name] = start(name).pid
                 wait_for(f"{name} to be back", lambda: _is_whole(cluster, set(pids.values())), PATIENCE_S)
+                if not is_hasty:
+                    cluster.insist("wait", "--timeout", "30s")
             if names is pioneers and cluster.program == program and UNDER_WAY not in (said := cluster.insist("upgrade", "status").stdout):
                 raise Hang(f"the two releases do not run side by side: {said}")
         cluster.up.kill()
