@@ -216,6 +216,7 @@ fn what_is_held_only_for_its_age_takes_little_memory_and_few_reads_however_long_
         for is_recent_only in [true, false] {
             store.take_over(is_recent_only);
             assert!(!is_recent_only || store.counts.log_bytes_read.get() < 6 * held);
+            assert!((store.arena.memory_bytes() as u64) < 11 * held, "while they are staged");
             while store.arena.enter_some_staged() {}
             assert!((store.arena.memory_bytes() as u64) < 4 * held);
             let mut keys = (held..2 * held).step_by(101);

@@ -194,12 +194,12 @@ fn an_object_that_nests_too_deeply_is_left_to_the_full_parser() {
 
 #[test]
 fn the_fields_that_are_picked_or_visited_are_those_that_the_full_parser_finds() {
-    for names in [["id", "ts", "", "missing"], ["id", "ts", "t", "é"]] {
-        compare_fields(names);
-    }
+    compare_fields(["id", "ts", "", "missing"], 200);
+    // Each of these occurs, so more objects have a value under one that is not flat.
+    compare_fields(["id", "ts", "t", "é"], 100);
 }
 
-fn compare_fields(names: [&str; 4]) {
+fn compare_fields(names: [&str; 4], least_picked: u32) {
     let (mut rng, mut picked, mut visited) = (SmallRng::seed_from_u64(2), 0, 0);
     let expected_names = names.map(String::from);
     let json = |field| match field {
@@ -237,5 +237,5 @@ fn compare_fields(names: [&str; 4]) {
             visited += u32::from(text.len() > 400);
         }
     }
-    assert!(picked > 100 && visited > 500, "{picked} {visited}");
+    assert!(picked > least_picked && visited > 500, "{picked} {visited}");
 }
