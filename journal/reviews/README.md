@@ -97,6 +97,7 @@ Each review was made by a model that had not written the code under review. A re
 
 - [An independent review of changed tests, and of three small fixes](changed-tests.md)
 - [An independent review of the tests that changed with format 19](changed-tests-for-format-19.md)
+- [The tests and checkers that changed with format 22](changed-tests-for-format-22.md)
 - [Fault tests that were changed for rescaling, io_uring and this release](changed-tests-for-rescaling.md)
 - [Review of a replaced test and four expected failures](last-tests.md)
 - [The tests that now excuse librdkafka's deadlock](librdkafka-deadlock-in-tests.md)

@@ -207,10 +207,14 @@ fn a_sum_may_keep_rows_that_have_expired_but_never_lacks_one_that_has_not() {
         for changes in [0, 15, 15] {
             trial.pass(3, changes, 100);
             trial.settle();
-            for (id, k) in trial.expected() {
+            let expected = trial.expected();
+            let has_surplus = trial.sums.iter().any(|(k, &sum)| {
+                (0..IDS).any(|id| copies(sum, id) > i64::from(expected.get(&id) == Some(k)))
+            });
+            for (id, k) in expected {
                 let sum = trial.sums.get(&k).copied().unwrap_or(0);
                 assert!(
-                    can_lack || copies(sum, id) > 0,
+                    can_lack && has_surplus || copies(sum, id) > 0,
                     "row {id} at {} s in {}",
                     trial.second,
                     trial.label

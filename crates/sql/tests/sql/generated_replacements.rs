@@ -21,7 +21,8 @@ const TABLES: &str = "SET 'pipeline.name' = 'job';
         WATERMARK FOR ts AS ts);
     CREATE TABLE names (id BIGINT PRIMARY KEY, name INT);
     CREATE TABLE appended (k BIGINT, x BIGINT, y BIGINT, job INT);
-    CREATE TABLE keyed (k BIGINT, x BIGINT, y BIGINT, job INT, PRIMARY KEY (k, x));";
+    CREATE TABLE keyed (k BIGINT, x BIGINT, y BIGINT, job INT, PRIMARY KEY (k, x));
+    CREATE TABLE best (k BIGINT PRIMARY KEY, x BIGINT, y BIGINT, job INT);";
 
 /// Its `k` decides its partition, so each row of a result depends on only one partition's cut.
 #[derive(Clone, Copy)]
@@ -77,7 +78,12 @@ impl Body {
     }
 
     fn stream(self) -> &'static str {
-        if matches!(self, Self::Totals(_) | Self::Best(_)) { "keyed" } else { "appended" }
+        match self {
+            // With any other key its sink would take retractions, and a new job's number would cost the state.
+            Self::Best(1) => "best",
+            Self::Totals(_) | Self::Best(_) => "keyed",
+            _ => "appended",
+        }
     }
 
     /// It reads `s`, and `#` is the job's number.
@@ -260,31 +266,46 @@ fn run(seed: u64, rng: &mut SmallRng, queries: &[Query; 2]) -> (Vec<Row>, [i64; 
     (rows, cuts, written.map(|it| serde_json::from_str(&it).unwrap()).collect())
 }
 
+fn check(seed: u64, mut rng: SmallRng, [old, new]: [Body; 2]) {
+    let queries = [old, new].map(|body| Query::random(&mut rng, body));
+    println!("seed {seed}: {queries:?}");
+    let (rows, [first, last], results) = run(seed, &mut rng, &queries);
+    for partition in 0..PARTITIONS {
+        let mut written = [BTreeSet::new(), BTreeSet::new()];
+        for row in &results {
+            let [k, x, y, job] = ["k", "x", "y", "job"].map(|it| row[it].as_i64().unwrap());
+            if k % PARTITIONS == partition && k < 900 {
+                assert!(written[job as usize].insert([k, x, y]), "{row} was written twice");
+            }
+        }
+        let rows = Vec::from_iter(rows.iter().copied().filter(|it| it.k % PARTITIONS == partition));
+        let parts = |cut| rows.split_at(rows.partition_point(|it| it.id < cut)).into();
+        let has_cut = (first..=last).any(|cut| agrees(&queries, parts(cut), &written));
+        assert!(has_cut, "no cut of partition {partition} in {first}..={last} gives {written:?}");
+    }
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("REPLACEMENT_SEEDS").map_or(60, |it| it.parse().unwrap())
+}
+
 #[test]
 fn outputs_are_the_old_querys_up_to_one_cut_and_the_new_ones_after_it() {
-    for seed in 0..std::env::var("REPLACEMENT_SEEDS").map_or(60, |it| it.parse().unwrap()) {
+    for seed in seeds() {
         let mut rng = SmallRng::seed_from_u64(seed);
         let old = Body::random(&mut rng);
         let new = if seed % 2 == 0 { old } else { Body::random(&mut rng) };
-        let queries = [old, new].map(|body| Query::random(&mut rng, body));
-        println!("seed {seed}: {queries:?}");
-        let (rows, [first, last], results) = run(seed, &mut rng, &queries);
-        for partition in 0..PARTITIONS {
-            let mut written = [BTreeSet::new(), BTreeSet::new()];
-            for row in &results {
-                let [k, x, y, job] = ["k", "x", "y", "job"].map(|it| row[it].as_i64().unwrap());
-                if k % PARTITIONS == partition && k < 900 {
-                    assert!(written[job as usize].insert([k, x, y]), "{row} was written twice");
-                }
-            }
-            let rows =
-                Vec::from_iter(rows.iter().copied().filter(|it| it.k % PARTITIONS == partition));
-            let parts = |cut| rows.split_at(rows.partition_point(|it| it.id < cut)).into();
-            let has_cut = (first..=last).any(|cut| agrees(&queries, parts(cut), &written));
-            assert!(
-                has_cut,
-                "no cut of partition {partition} in {first}..={last} gives {written:?}"
-            );
-        }
+        check(seed, rng, [old, new]);
+    }
+}
+
+/// It has an operator of its own, with other state.
+#[test]
+fn so_are_they_if_either_query_keeps_only_the_best_row() {
+    for seed in seeds().step_by(4) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (best, other) = (Body::Best(1), Body::random(&mut rng));
+        check(seed, rng.clone(), [best, best]);
+        check(seed, rng, if seed % 8 == 0 { [best, other] } else { [other, best] });
     }
 }
