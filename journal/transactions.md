@@ -81,8 +81,8 @@ The time did not depend on the partitions, and was close to six [beats](one-beat
 | `EndTxn`: publish | 1 | 1 |
 | Finish, after the answer | 1, just ahead of the next opening | It shares that opening's round, or goes alone after 10 ms. |
 
-**Slots open beside the home.** The danger is a sweeper that is told "unknown", and drops the slot only after the home has opened and a batch has been acknowledged. The sweeper's question was already a command, so it now makes the holder lapse if
-the transaction is yet to open. That is the tombstone, and it takes no room. A refused opening can leave empty slots until the timeout. The coordinator uses a remembered id only for the user that it belongs to, since the home no longer stands between a request and the slots.
+**Slots open beside the home.** The danger is a sweeper that is told "unknown", and drops the slot only after the home has opened and a batch has been acknowledged. The sweeper's question was already a command, so it now records a transaction
+that is yet to open as the name's last, and as aborted. That is the tombstone, and it takes no room. At first the holder lapsed instead, which [fenced producers that had only waited for their home](reviews/four-rounds-and-expiry-amid-operations.md). A refused opening can leave empty slots until the timeout. The coordinator uses a remembered id only for the user that it belongs to, since the home no longer stands between a request and the slots.
 
 Opening the next transaction in advance was the other way. It would have forgotten the last outcome, which a repeated `EndTxn` needs, and started a timeout that the producer knows nothing of.
 

@@ -55,6 +55,7 @@ impl<L: Log> Settler<'_, L> {
         match state.as_ref().and_then(|it| it.transaction(id)).map(|it| it.phase) {
             _ if reason == OverdueReason::Home => Ok(()),
             Some(Phase::Open) => Ok(()),
+            None if state.as_ref().is_some_and(|it| it.may_open(id)) => Ok(()),
             // A recovery has undone its publishing.
             Some(Phase::Committing | Phase::Committed) if is_doubted => {
                 self.close(shard, id, true).await

@@ -38,7 +38,9 @@ pub enum HomeStep {
         commits: bool,
     },
     /// Aborts the transaction without its holder's word, if it is open. The holder then [lapses](Standing::Lapsed).
-    /// It also lapses if it has yet to open the transaction, so that it never can.
+    ///
+    /// One that has yet to open counts as aborted, so that it never can, and its holder goes on with the next id. That
+    /// must wait while the last one is unfinished, so ask whether it [may still open](NameState::may_open).
     Revoke {
         /// The transaction.
         id: TransactionId,
@@ -73,7 +75,7 @@ pub struct NameState {
     pub standing: Standing,
     /// For how long each may stay open.
     pub timeout_ms: u32,
-    /// The last one that was opened, by this holder or an earlier one.
+    /// The last one that was opened or revoked, of this holder or an earlier one.
     pub last: Option<Transaction>,
 }
 
@@ -82,6 +84,11 @@ impl NameState {
     pub fn next_id(&self) -> TransactionId {
         let number = self.last.as_ref().map_or(0, |last| last.id.number.saturating_add(1));
         TransactionId { producer: self.holder, number }
+    }
+
+    /// Whether this transaction has yet to open, and nothing rules that out.
+    pub fn may_open(&self, id: TransactionId) -> bool {
+        self.standing == Standing::Current && id.producer == self.holder && id >= self.next_id()
     }
 
     /// The transaction, if it is the last. An earlier one is finished, and its outcome is forgotten.

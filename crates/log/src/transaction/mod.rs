@@ -3,7 +3,7 @@
 //! A producer registers a *name* on that name's *home* shard, and runs one transaction at a time under it.
 //!
 //! 1. It [opens](HomeStep::Open) the transaction at home, and at the same time a [slot](SlotStep::Open) on each shard
-//!    that it will write. A slot is left over if its transaction is neither open nor committing once [revoked](HomeStep::Revoke).
+//!    that it will write. A slot is left over if its transaction cannot commit once [revoked](HomeStep::Revoke).
 //! 2. It [stages](Stage) batches. They are judged as a publish is, and stored in the slot's own tag.
 //! 3. One command at home [decides](HomeStep::Decide). The first decision stands.
 //! 4. Anyone then *settles* it: each slot is [published](SlotStep::Publish) or [dropped](SlotStep::Abort),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::stream::{iter, repeat};
 use futures::{Stream, StreamExt, TryStreamExt};
 use tagline_compaction::{Error, survey};
-use tagline_log::transaction::{Stage as Staging, TransactionId};
+use tagline_log::transaction::{Stage as Staging, TransactionId, TransactionRefusal};
 use tagline_log::{
     Answer, Command, Failure, Move, Operation, PublishItem, Refusal, ShardId, Slice, Stamp, Tag,
 };
@@ -262,8 +262,39 @@ fn a_transaction_whose_slot_has_timed_out_before_its_home_heard_of_it_cannot_ope
         });
         Name::new(Settler::new(&log, 1), HOME, "a").open(0, id, 1000, [(LEFT, LEFT.anchor())]).await
     });
-    assert_eq!(opened, Err(Refusal::Replaced.into()));
+    assert_eq!(opened, Err(Failure::Refused(TransactionRefusal::NotOpen.into())));
     stage.wait_until_settled();
+}
+
+/// The slot's shard stays up, so its timeout runs. The step that would open the transaction at home is lost.
+#[test]
+fn an_outage_of_the_home_that_outlasts_the_timeout_fences_no_producer() {
+    let mut stage = Stage::for_transactions();
+    let first = stage.prepare("a", 2000, &[RIGHT]);
+    assert_eq!(stage.end("a", first, true), Outcome::Committed);
+    let tags = [(RIGHT, RIGHT.anchor())];
+    NODES[..2].iter().for_each(|&node| stage.stop(node, Stop::PowerCut));
+    let (client, _) = stage.spawn_for(async move |link| {
+        let log = Delayed(&link, |it| match it {
+            Operation::Command(Command::Home(_)) => ms(60_000),
+            _ => Duration::ZERO,
+        });
+        let second = TransactionId { number: first.number + 1, ..first };
+        Name::new(Settler::new(&log, 1), HOME, "a").open(0, second, 2000, tags).await
+    });
+    stage.run_for(ms(10_000));
+    stage.kill(client);
+    NODES[..2].iter().for_each(|&node| stage.start(node).unwrap());
+    stage.wait_until_settled();
+
+    let next = stage.run_task(async move |link| {
+        let id = name(&link, "a").state().await.unwrap().unwrap().next_id();
+        name(&link, "a").open(0, id, 2000, tags).await.expect("its holder is still current");
+        stage_batch(&link, id, RIGHT).await.unwrap();
+        id
+    });
+    assert_eq!((next.producer, next.number), (first.producer, first.number + 2));
+    assert_eq!((stage.end("a", next, true), stage.published(RIGHT)), (Outcome::Committed, 2));
 }
 
 /// Stages batches until the disks refuse one, and says how many they took.

@@ -117,12 +117,17 @@ impl Names {
                     .is_some_and(|it| !only_if_overdue || it.deadline_ms <= now_ms)
                 {
                     revoke(state, now_ms);
-                } else if state.standing == Standing::Current
-                    && id.producer == state.holder
-                    && id >= state.next_id()
-                {
+                } else if state.may_open(id) && state.unfinished().is_none() {
                     // Its slots have come before it. They are about to be dropped, so it must never open.
-                    state.standing = Standing::Lapsed;
+                    // The holder was never told that it had, and may only have waited for this shard.
+                    state.last = Some(Transaction {
+                        id,
+                        phase: Phase::Aborted,
+                        opened_ms: clock.logged_ms(),
+                        deadline_ms: now_ms,
+                        shards: Vec::new(),
+                        may_be_torn: false,
+                    });
                 }
             }
             (HomeStep::Finish(id), Some(Entry { state, .. })) => {

@@ -115,14 +115,19 @@ fn a_name_that_has_used_up_its_epochs_gets_a_new_source() {
 }
 
 #[test]
-fn a_transaction_that_is_revoked_before_it_opens_never_does_and_the_last_ones_commit_stands() {
+fn a_transaction_that_is_revoked_before_it_opens_never_does_and_its_holder_goes_on() {
     let mut home = home_with_open_transaction();
+    let revoke = |home: &mut Shard, id| {
+        home.home(HomeStep::Revoke { id, only_if_overdue: true }).unwrap().may_open(SECOND)
+    };
     home.decide(FIRST, true);
-    let stale = TransactionId { producer: Producer { source: 9, epoch: 0 }, ..SECOND };
-    let standings = [stale, SECOND]
-        .map(|id| home.home(HomeStep::Revoke { id, only_if_overdue: true }).unwrap().standing);
-    assert_eq!(standings, [Standing::Current, Standing::Lapsed]);
+    assert!(revoke(&mut home, SECOND), "the last one must be finished first");
+    assert_eq!(home.decide(FIRST, true), Some(Phase::Committing));
     home.home(HomeStep::Finish(FIRST)).unwrap();
-    assert_eq!(home.open(SECOND), Err(Refusal::Replaced));
-    assert_eq!(home.decide(FIRST, true), Some(Phase::Committed));
+
+    let stale = TransactionId { producer: Producer { source: 9, epoch: 0 }, ..SECOND };
+    assert_eq!([stale, FIRST, SECOND].map(|id| revoke(&mut home, id)), [true, true, false]);
+    assert_eq!(home.open(SECOND), Err(NOT_OPEN));
+    assert_eq!(home.decide(SECOND, true), Some(Phase::Aborted));
+    home.open(TransactionId { number: SECOND.number + 1, ..SECOND }).unwrap();
 }
