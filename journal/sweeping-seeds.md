@@ -42,3 +42,14 @@ Beside the sweep, `tagline chaos --seconds 1800 --output-retention 2m` ran at c6
 
 A further 22,000 seeds ran at d16fd39d. One failed, and fails at 496a8d7e too: `recovery` 224946139562105, with "waited 30s for the recovered cluster to be whole again".
 Its scene is the same as that of the other `recovery` seed, a lossy recovery from a new replica whose log ends at its snapshot. It was not traced.
+
+## A repair that was neither served nor given up
+
+`cluster-recovery` 142, one of CI's fixed seeds, failed at 06890400 with "waited in vain for the recovered cluster to be whole again". The fault was older, and other timing exposed it.
+
+Two newcomers were copying a shard when its whole replicas were lost. Each fetched what it could of one range from a survivor with an old log, and one got further than the other.
+A repair kept its progress to itself, and the store's gap stayed whole until the end. So the replica that was further could not serve what it had fetched. It did not say that it lacked that either, which would have been false.
+The leader was the other one. It could neither fetch the difference nor prove it lost, so `recover` had nothing to offer, and readers of that range waited for ever.
+
+A stalled repair now narrows the store's gap to what it still lacks, as a backfill does. The rest of a gap stays a doubt if it was one, so a table whose reads only fail for a while is still kept.
+Answering "I lack it" for the whole gap would have ended the wait too, but would have given up records that a survivor has. `salvage.rs` has the scene.

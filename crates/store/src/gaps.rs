@@ -103,13 +103,20 @@ impl Store {
         ranges
     }
 
-    /// Declares that the slices of a gap have been imported up to `through`. The rest stays a gap.
-    pub fn fill_gap(&mut self, id: ShardId, range: SliceRange, through: Stamp) {
-        let Some(shard) = self.shards.present.get_mut(&id) else { return };
-        let Some(gap) = shard.close_gap(range.into()) else { return };
+    /// Declares that the slices of a gap have been imported up to `through`. The rest stays a gap,
+    /// and a [doubt](super::unreadable) if it was one. Says whether the gap was still open.
+    pub fn fill_gap(&mut self, id: ShardId, range: SliceRange, through: Stamp) -> bool {
+        let Some(shard) = self.shards.present.get_mut(&id) else { return false };
+        let left = Gap::from(range).within(shard.trimmed(range.tag), Stamp::MAX);
+        let kept_table = shard.doubts.iter().find(|it| Some(it.1) == left).map(|it| it.0);
+        let Some(gap) = shard.close_gap(range.into()) else { return false };
         shard.mended.extend(gap.within(Stamp::ZERO, through).map(|it| (self.cuts.next_cut(), it)));
-        gap.within(through, Stamp::MAX).into_iter().for_each(|rest| shard.gaps.push(rest));
+        if let Some(rest) = gap.within(through, Stamp::MAX) {
+            shard.gaps.push(rest);
+            shard.doubts.extend(kept_table.map(|table| (table, rest)));
+        }
         self.cuts.note_change();
+        true
     }
 
     /// Forgets the gaps that begin beyond both a tag's newest slice and `claimed`, where the owner's state

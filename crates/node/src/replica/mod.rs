@@ -223,6 +223,7 @@ impl Replica {
         self.backfill.handle_tick(&self.log, &self.fetcher, cx);
         self.fetcher.confirm_snapshot(&self.links, &self.rejoin, cx);
         self.fetcher.skip_needless_repairs(&self.log, cx);
+        self.fetcher.narrow_stalled_repairs(&self.log, cx);
         self.fetcher.search_damage(&self.log, cx);
         self.shrink_tail(cx);
         if self.leadership.is_some() {

@@ -1,7 +1,7 @@
 //! A recovery from a replica that was still copying gives up only what no survivor has.
 
 use tagline_log::recovery::Plan;
-use tagline_log::{NodeId, Position, ReadSpec, Role};
+use tagline_log::{NodeId, Position, ReadSpec, Role, Tag};
 use tagline_sim::{Fate, Shape, Stop, ms};
 
 use crate::backfills::{BEGUN, fill, rebuilding, returning};
@@ -123,4 +123,46 @@ fn a_lone_survivor_keeps_what_it_had_copied_just_before_a_power_cut() {
     let named = plan.lost_slices[&HOME][0];
     assert!(stage.seen(read).iter().any(|it| it.stamp > named.after), "{named:?} is gone whole");
     assert_eq!(stage.replica(SPARE, HOME).unwrap().damaged, 0, "one run gave up the rest");
+}
+
+/// Two voters are repairing the same range when the whole replicas are lost. The one with the longer log has less of it.
+#[test]
+fn what_a_stalled_repair_has_fetched_is_served_to_a_peer_that_is_not_as_far() {
+    let (whole, [behind, ahead]) = ([LEADER, OTHER, THIRD], [NODES[3], NODES[4]]);
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    stage.run_for(ms(100));
+    [behind, ahead].into_iter().for_each(|node| stage.isolate(node));
+    fill(&mut stage, writer, 1);
+    slow_reads(&mut stage, 300);
+    stage.heal();
+    stage.step_until(|it| it.coverage().count(BEGUN) == 2);
+    stage.run_for(ms(200));
+
+    // Each hears only that the other lacks the records too, so their copies become repairs.
+    whole.into_iter().for_each(|node| stage.isolate(node));
+    let is_repairing = |it: &Stage, node| {
+        it.replica(node, HOME).is_some_and(|own| own.damaged > 0 && own.uncopied == 0)
+    };
+    stage.step_until(|it| is_repairing(it, behind) && is_repairing(it, ahead));
+
+    stage.heal();
+    stage.isolate(behind);
+    slow_reads(&mut stage, 5);
+    let written_bytes = |it: &Stage| it.node(ahead).unwrap().status().written_bytes;
+    let before = written_bytes(&stage);
+    stage.step_until(|it| written_bytes(it) > before + 250_000);
+    slow_reads(&mut stage, 300);
+    stage.heal();
+    stage.isolate(ahead);
+    stage.save(writer, Tag::local(HOME, 101, 0));
+    let applied = |it: &Stage, node| it.replica(node, HOME).unwrap().applied;
+    stage.step_until(|it| applied(it, behind) > applied(it, ahead));
+    stage.run_for(ms(100));
+    stage.kill(writer.user);
+    assert!(is_repairing(&stage, behind) && is_repairing(&stage, ahead));
+
+    let (plan, kept) = recover_without(&mut stage, &whole);
+    assert_eq!(plan.shards[0].source.node, behind);
+    assert!(kept.len() > 50, "{} are left", kept.len());
 }

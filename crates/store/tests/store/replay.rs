@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tagline_log::{LogEnd, Slice, Stamp};
+use tagline_log::{LogEnd, Slice, SliceRange, Stamp};
 use tagline_store::*;
 
 use crate::harness::{Harness, SHARD, damage, entry, identity, slice, tag};
@@ -197,6 +197,22 @@ fn a_file_with_a_bad_sector_is_given_up_once_its_slices_have_been_fetched_again(
         rig.wait(Duration::from_secs(100));
         assert_eq!((rig.read(tag(0), 0), &rig.events[..]), (Ok(slices), &[][..]));
     }
+}
+
+#[test]
+fn the_rest_of_a_partly_filled_gap_is_withdrawn_when_reads_succeed_again() {
+    let (disk, mut rig, slices) = with_failing_reads(DATA_FILES[0]);
+    rig.wait(Duration::from_secs(100));
+    let Event::Damaged { shard, tag, after, through } = rig.events[0] else { panic!("no damage") };
+    let first = slices.iter().find(|it| it.mark.stamp > after).unwrap();
+    assert!(first.mark.stamp < through);
+    rig.store.import_lacking(shard, vec![first.clone()]);
+    rig.settle();
+    assert!(rig.store.fill_gap(shard, SliceRange { tag, after, through }, first.mark.stamp));
+    disk.1.lock().clear();
+    rig.wait(Duration::from_secs(40));
+    assert!(rig.store.is_whole(SHARD));
+    assert_eq!(rig.read(tag, 0), Ok(slices));
 }
 
 #[test]

@@ -76,7 +76,7 @@ pub(crate) struct MissingRange {
     /// In ascending order, each with the stamp that it has been copied through.
     pub(super) tags: Vec<(Tag, Stamp)>,
     pub(super) through: Stamp,
-    /// Where the damage began, if this is to mend a tag.
+    /// Where the store's gap begins, if this is to mend a tag.
     pub(super) damaged_after: Option<Stamp>,
     /// The peers whose last answer was that they lack what comes next too, and how far.
     pub(super) lacked_by: BTreeMap<NodeId, Stamp>,

@@ -105,6 +105,22 @@ impl ReplicaFetcher {
         ranges
     }
 
+    /// Narrows the store's gaps to what stalled repairs still lack. Nothing in a gap is served, and
+    /// a peer that is not as far could otherwise neither fetch the difference nor prove it lost.
+    pub(crate) fn narrow_stalled_repairs(&mut self, log: &ReplicatedLog, cx: &mut Context) {
+        if cx.store.has_pending_imports(log.shard) {
+            return;
+        }
+        for want in self.wants.iter_mut().filter(|want| want.search == Search::FoundNone) {
+            let rest = want.rest();
+            if let Some(after) = want.damaged_after.filter(|&after| after < rest.after)
+                && cx.store.fill_gap(log.shard, SliceRange { after, ..rest }, rest.after)
+            {
+                want.damaged_after = Some(rest.after);
+            }
+        }
+    }
+
     /// Starts to search one damaged range, if any needs that.
     pub(crate) fn search_damage(&mut self, log: &ReplicatedLog, cx: &mut Context) {
         let is_running = self.wants.iter().any(|want| want.search == Search::Running);
