@@ -32,6 +32,7 @@ It judged by reading, except where a row gives a figure or a run.
 | The store's `index_damage.rs` | Stricter. It also damages parity pages and all pairs. Its expected failure moved from two pages to three because two are now mended. |
 | The simulated agents' hangups | Stricter. A later question on the same connection now hides a worker's hangup, as on a real node. |
 | The transactions' tests | Only their calls changed, and there are four more. The simulated clients also vary what they read ahead. |
+| Two of those again, in `abfeeed0` | As strict for the new rule, under which a transaction that is revoked before it opens is aborted and its producer is not fenced. Both still demand that it never opens, and a new test covers the producer. |
 | The oracle's rule for budgets that never fired | Stricter. A refund excuses one only if it came before the next budget fired. |
 | The rest of the marathon | Stricter. It has more faults, judges and forgeries, and begins with the real release. Two processes go back to that, where three did, but now always a node and a worker. Its new franz-go client has `AlwaysRetryEOF`. |
 | The block store's `commit` | It enters staged keys slowly on purpose, so that writes meet them. No assertion changed. |
