@@ -52,3 +52,9 @@ All were on one machine of 32 cores that others kept at a load of 100 to 360, wi
   Started again without traffic, it finished in 17 s. So the throttle is the likely cause, and not a stall.
 - **C. Billing panicked as soon as it had adjustments and forwarded an event.** Both runs failed at the upgrade that adds adjustments. `103b0a0a` had marked a variant of a forwarded item's header as new in format 22,
   but that header is encoded outside any format, where such a variant is refused. `d349eae0` is the fix.
+
+## Refunds that only their own clicks cover
+
+With `--refunds-in-full`, some advertisers have one click. Once that is logged, each asks for one micro too much and then for what it paid.
+On `72f1652b`, before adjustments were judged in the order of the log, seed 21 with kills and restarts of jobs wrongly rejected 14 of these refunds, and the judge said so.
+It is off by default because it has not yet been run on a build that has both that order and the fix of C. Make it the default once it has passed there.

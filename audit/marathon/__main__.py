@@ -49,7 +49,7 @@ class Marathon(Faults):
     def __init__(self, cluster: LocalCluster, sinks: Sinks, tellers: Tellers, history: History, options: argparse.Namespace) -> None:
         super().__init__(cluster, history, options.seed)
         self.options, self.sinks, self.tellers = options, sinks, tellers
-        self.traffic = Traffic(cluster.address, history, options.seed, options.rate)
+        self.traffic = Traffic(cluster.address, history, options.seed, options.rate, options.refunds_in_full)
         self.operator = Operator(cluster, self.traffic, sinks, options.seed)
         self.followers: list[Follower] = []
         self.spells: list[tuple[str, float, float]] = []
@@ -212,6 +212,7 @@ def arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(10**6), help="an odd one gives every task a standby")
     add("--rounds", type=int, default=6, help=f"each has {FAULTS_IN_A_ROUND} faults beside routine commands, and then a disruptive command")
     add("--rate", type=int, default=300, help="impressions a second; there are about six times as many records")
+    add("--refunds-in-full", action="store_true", help="also send refunds that only their own clicks cover; see journal/marathon.md")
     add("--log-nodes", type=int, default=3)
     add("--up", default="--shards 2 --workers 3 --worker-threads 2 --disk-quota 512MiB", help="more options for `tagline up`, as one string")
     add("--faults", nargs="+", default=FAULTS, help=f"those of `python -m audit` that need no option, and some of its own; by default {FAULTS}")

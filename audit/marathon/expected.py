@@ -33,10 +33,10 @@ def added_up(spend: Iterable[Fields]) -> list[Fields]:
     return [{"advertiser": advertiser, "window_start": start, **counts} for (advertiser, start), counts in sums.items()]
 
 
-def _adjustments(records: list[Record]) -> tuple[list[Fields], list[Fields]]:
-    """Those that become rows of `charges`, and the places of those that are rejected. No click is large enough to decide that."""
+def _adjustments(records: list[Record], charges: list[Fields]) -> tuple[list[Fields], list[Fields]]:
+    """Those that become rows of `charges`, and the places of those that are rejected. A click that decides that was logged earlier."""
     amounts: dict[tuple[str, str], int] = {}
-    totals: Counter[str] = Counter()
+    totals = Counter({name: sum(it["amount"] for it in own) for name, own in grouped(charges, "advertiser").items()})
     rows, rejects = [], []
     for record in records:
         if record.stream == "adjustments" and (it := record.value):
@@ -58,7 +58,7 @@ def _billing(sent: dict[str, list[Fields]], records: list[Record]) -> dict[str, 
         unbilled += [click | {"reason": "duplicate"} for click in repeats]
     counted = [(it, {stream: 1}) for stream in ("bids", "impressions") for it in sent[stream]] + [(it, {"clicks": 1, "spend": it["amount"]}) for it in charges]
     spend = added_up({"advertiser": it["advertiser"], "window_start": it["ts"] - it["ts"] % 60_000, **counts} for it, counts in counted)
-    adjustments, rejects = _adjustments(records)
+    adjustments, rejects = _adjustments(records, charges)
     charges += adjustments
     totals = [{"advertiser": name, "clicks": len(own), "amount": sum(it["amount"] for it in own)} for name, own in grouped(charges, "advertiser").items()]
     return {"charges": charges, "unbilled": unbilled, "spend": spend, "rejects": rejects, "totals": totals}

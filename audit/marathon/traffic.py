@@ -34,8 +34,10 @@ class Record:
 
 
 class Traffic(threading.Thread):
-    def __init__(self, address: str, history: History, seed: int, rate: int) -> None:
+    def __init__(self, address: str, history: History, seed: int, rate: int, refunds_in_full: bool) -> None:
         super().__init__(daemon=True)
+        self._refunds_in_full = refunds_in_full
+        self._unrefunded: list[tuple[list[Record], Fields]] = []
         self.records: list[Record] = []
         self.is_upgraded = False  # until then it sends only what the last release can take
         self.encoders: dict[str, list[Encoder]] = {}
@@ -113,6 +115,18 @@ class Traffic(threading.Thread):
         earlier.append(new)
         self.send("adjustments", advertiser, new)
 
+    def _refund_in_full(self, now_ms: int) -> None:
+        """An advertiser has one click. Once that is logged, it asks for one micro too much, and then for what it paid."""
+        if self._number % 30 == 0:
+            id_, advertiser = f"once{self._number}", f"single{self._number}"
+            self.send("impressions", id_, {"impression_id": id_, "advertiser": advertiser, "cpc": 500, "ts": now_ms})
+            self.send("clicks", str(self._random.random()), {"click_id": f"c{id_}", "impression_id": id_, "ts": now_ms})
+            self._unrefunded.append((self.records[-2:], {"adjustment_id": id_, "advertiser": advertiser, "ts": now_ms}))
+        while self._unrefunded and all(it.offset is not None for it in self._unrefunded[0][0]):
+            _, refund = self._unrefunded.pop(0)
+            for amount in (-501, -500):
+                self.send("adjustments", refund["advertiser"], refund | {"amount": amount})
+
     def _transfer(self) -> None:
         payer, payee = self._skewed("t", 500), self._skewed("t", 500)
         self.send("transfers", payer, {"id": self._number, "payer": payer, "payee": payee, "cents": self._random.randint(1, 10**6)})
@@ -132,6 +146,8 @@ class Traffic(threading.Thread):
                     if self.is_upgraded and self._number % 3 == 0:
                         self._adjust(int(time.time() * 1000))
                         self._transfer()
+                        if self._refunds_in_full:
+                            self._refund_in_full(int(time.time() * 1000))
                 self._send_due(time.time())
                 for producer in self._producers:
                     producer.poll(0)
@@ -145,13 +161,20 @@ class Traffic(threading.Thread):
         """Sends what a restore has undone, in its first order and from new producers. Returns how many records that was."""
         records, self.records = self.records, []
         self._connect()
-        undone = 0
+        undone, refunds = 0, []
         for record in records:
             if record.offset is not None and record.offset < ends.get((record.stream, record.partition), 0):
                 self.records.append(record)
             else:
                 undone += 1
-                self.send(record.stream, record.key, record.value)
+                if self._refunds_in_full and record.stream == "adjustments":
+                    refunds.append(record)
+                else:
+                    self.send(record.stream, record.key, record.value)
+        if self._refunds_in_full:
+            self.flush()  # A refund must be logged after its click this time too.
+        for record in refunds:
+            self.send(record.stream, record.key, record.value)
         return undone
 
     def finish(self, widths: dict[str, int]) -> None:
