@@ -41,6 +41,9 @@ class Forger:
             if not preamble.startswith(MAGIC):  # a Kafka client
                 yield from iter(stream.read1, b"")
             while len(header := stream.read(8)) == 8:
+                if header.startswith(MAGIC):  # When a cluster is founded, a connection can begin a second time.
+                    yield header
+                    continue
                 body = bytearray(stream.read(struct.unpack_from("<I", header)[0]))
                 if body and self.forge(body, is_inbound):
                     header, self.forged = struct.pack("<II", len(body), crc32c(body)), self.forged + 1
