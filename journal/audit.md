@@ -1038,3 +1038,53 @@ These were made by the project's own engineers, once each, on a busy machine. `e
 | The README's demo in a fresh clone | `6ce0b9a` | Every answer was right. |
 
 The J2 of the fifteenth round has since been shown by a test, and so has the placement behind finding C. The [25-minute run under a quota](bugs/refuses-producers-before-it-reclaims.md) was not repeated.
+
+## The check of the feature round
+
+A model that wrote none of the product made these runs on a release build of `06890400`, once each, with data in memory. Other work kept the 32 cores at a load of 200 to 320 for the first fifteen minutes, and of 50 to 100 afterwards.
+Later fixes were not checked. A numbered run's seed is its number with 47 in front. [The list of promises](../audit/PROMISES.md) was written anew, and the earlier one, of 186, is at `06890400`.
+
+### New tests
+
+Nothing judged a user who acts on what it gets. `test_finance` sends pairs again after they were dropped, refunds a click at once, and asks for explanations. `test_transactions` reads while a transaction is open and when its commit returns.
+`test_registry` asks one node for what another has just answered. Each was right on seeds 4711 and 4712. As a control, `test_finance` failed with `horizon=10s`, as it must. The other two have no control.
+
+### Runs
+
+| Run | Result |
+| --- | --- |
+| Marathon 47102, from 0.5.0, and 47103, both with `--refunds-in-full` | Right, with 1,133,914 records, 178,882 charges, 6,194 transactions and 14,011 lookups |
+| 501, 504, 505, 620, 650, 660, 701, 703, 704, 705, 707, 709, 712, 801, 802, 804, 805, 807, 901, 903, 907, 1301, 1601, 1602, 1603, 1604, 1605 | All 27 were right, with 5,584,948 acknowledged records. In 501, the judges caught 35 forgeries. |
+| 1201 and 1202, with 48 in front | Right, after D |
+| `test_fleet`, seed 4712 | Right, at 200,000 events/s |
+| 806 | **Wrong:** A |
+| 409 | **Wrong:** B |
+| `test_idle` | **All six failed,** before any fault: C |
+| 1201 | **Not judged:** D |
+| Marathon 47101 | **Not judged:** E |
+| 611 | **Failed** to heal in time, with every answer right: F |
+| `test_other_clients`, seed 4711 | Right with Java and TLS. The other half **failed,** when franz-go gave up at a proxy's closed connection, which is KI-85. |
+
+The other numbered runs, `test_jobs`, `test_poison`, `test_forgeries` and `test_promptness` were not made, for lack of time and cores.
+CI passed on the same commit, except for one seed of the simulator that did not recover in time, and a test of formats that objected to renamed fields.
+
+### Findings
+
+- **A. Two short jumps of all clocks closed windows early.** Each was of ten minutes, and lasted about five seconds. Rows of future windows began to come during the second jump, 25 s after the first.
+  So the likely cause is that the check of the first jump fell into the second, and found the clocks still ahead. 636 windows were split, and all sums and charges were right. This is KI-105.
+  The judge also objected to the `late` of 674 ids. Each of those clicks was sent while the clocks were ahead, so the log's clock made it late. The same seed closed windows early on 0.5.0 too.
+- **B. The judge expects `unbilled` rows where their keys hash among that stream's five partitions.** All were in the partition with the number of their own partition among the three of `clicks`, as [the manual](../docs/jobs/parallelism.md) says. The judge was left as it is.
+- **C. An idle billing job never lets its shards rest.** Even with no input, the nodes write about three times a second. With 0.5.0 they wrote every three seconds. The announcements of its age are a likely cause. This is KI-104.
+  The test waits for three seconds without a write, and the one of its six that was tried on 0.5.0 failed there too. So nothing checked faults on an idle cluster with real processes.
+- **D. The cluster did not start behind the forging proxy,** with 0.5.0 either. The proxy took a connection's second greeting for a frame's header, and now passes it on.
+- **E. An emptied node had not copied its 240 MB after 120 s,** at a load of 270. It had slowed its copy for the commits' sake, and finished four of its five data shards in turn. [An earlier marathon](marathon.md#runs) ended in the same way.
+- **F. A replica stayed behind for over 90 s after a pause.** All traffic, with 870 MB of ballast, went through one starved Python proxy, and node 3 reported round trips of 64 ms. All replicas had caught up by the end. Starvation is the likely cause.
+
+### What was narrowed
+
+The guarantees and the limits promise no less than in 0.5.0, apart from the changelog's breaks. Billing's page promises less than the requirements in these places.
+
+- The floor for refusing impressions goes by when a forgotten impression was charged, and not by when it was logged.
+- What version 2 still held at the upgrade may count as forgotten, and not only what it had dropped.
+- An adjustment is rejected if it lifts a total above 10^18, or has a note of over 4,096 bytes. An impression is rejected if its carried values have over 64 KiB.
+- Only 32 fields can be carried, Protobuf leaves out those that are null, values in rejects are cut at 256 KiB, and an explanation needs a running job.

@@ -57,4 +57,4 @@ All were on one machine of 32 cores that others kept at a load of 100 to 360, wi
 
 With `--refunds-in-full`, some advertisers have one click. Once that is logged, each asks for one micro too much and then for what it paid.
 On `72f1652b`, before adjustments were judged in the order of the log, seed 21 with kills and restarts of jobs wrongly rejected 14 of these refunds, and the judge said so.
-It is off by default because it has not yet been run on a build that has both that order and the fix of C. Make it the default once it has passed there.
+On `06890400`, which has that order and the fix of C, [seeds 47102 and 47103](audit.md#the-check-of-the-feature-round) were right with it. CI's short form has not been tried with it, so it is off by default.
