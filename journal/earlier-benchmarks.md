@@ -772,3 +772,201 @@ These had 400 tasks on 200 partitions, at 2,000,000 events/s. A hundred producer
 
 librdkafka sends a request for each partition, and fewer partitions help it greatly. In the first Java run the producers were still working off a backlog when the timing began.
 We have not traced how much of these delays is the clients' own, nor run these loads on Kafka.
+
+## Release 0.5.0
+
+The rest of this page is from release 0.5.0 or a build shortly before it, as that release's benchmarks page had it. Here "this release" means 0.5.0.
+The load is six franz-go producers on a machine of 32 cores, unless a section says otherwise, and latencies are p50 / p99 in ms.
+
+## Other loads in 0.5.0
+
+These runs of 9 to 26 s are on one machine, with little state: `bench/billing --seconds 14 --warmup 4 --attribution 10s --grace 2s`, and the options below. The rate is 2,000,000 events/s unless it is given.
+
+| options | each run | cores | goal |
+| --- | --- | --- | --- |
+| `--misplace`, so that every impression and click is forwarded | 29 / 54 | 12.6 | |
+| `--rate 4000000 --producers 12` | 49 / 179 | 12.2 | 20 / 150: **missed** |
+| the same with `--up='--worker-threads 2'` | 46 / 143 | 11.6 | The p50 is **missed**. |
+| `--rate 8000000 --producers 12 --encode-ahead 2s` | 135 / 864 | 16.2 | 20 / 150: **missed** |
+| the same with `--up='--worker-threads 2'` | 64 / 117 | 15.9 | The p50 is **missed**. |
+
+## Recovery, catching up and idling
+
+`tagline bench recovery --after 10s --attribution 10s` kills a worker with about 50 of the 400 tasks, at 2,000,000 events/s on one machine. There are no standbys, and the load comes from Tagline's own client.
+The state is a sixtieth of what the default attribution holds. [Clusters](#clusters-in-050) has a failure with all of it.
+
+| three runs in turn, in ms | until all those tasks commit again | longest that a charge waited | p99 of the other charges meanwhile |
+| --- | --- | --- | --- |
+| **this release** | 316, 339, 312 | 187, 223, 234 | 29, 38, 39 |
+| the last release | 403, 389, 433 | 291, 283, 334 | 104, 107, 125 |
+
+`bench/pause.py` stops all workers for 30 s at 1,000,000 events/s. In one run the job had caught up within 5 s of their return, so at seven times the live rate or more, where the goal is five. Idle, the cluster took 0.12 cores.
+
+## Markers in 0.5.0
+
+`tagline bench markers --ahead --seconds 10` has each writer append a marker of 48 slices every 10 ms, with a reader on each of 400 tags. Latency is from append to delivery. Each row is one run on one machine.
+
+| options | markers/s offered | saved | latency | cores |
+| --- | --- | --- | --- | --- |
+| none | 40,000 | all | 2.4 / 5.7 | 3.5 |
+| `--writers 1200` | 120,000 | all | 5.7 / 18 | 5.7 |
+| `--writers 4000 --threads 8 --seconds 14` | 400,000 | **246,000** | 2,703 / 11,534 | 6.3 |
+
+The goal is 400,000 with a p99 of 25 ms, and it is **missed**. Past its limit the log pushes back, and loses nothing.
+
+## CPU for each event
+
+`cargo run --release --example event_cost -- JOB 100 16 5` runs a job's tasks on one thread of that machine, without a log. In so short a run no visit ends, so `visits` writes nothing.
+The goal is half the CPU of [the engine before it was rewritten](cost-of-an-event.md), which ran in turn and gave the same output. It is narrowly **missed**.
+
+| job | ns an event | before | ratio of the medians |
+| --- | --- | --- | --- |
+| `billing` | 537, 755, 523 | 938, 1,010, 954 | 0.56 |
+| `visits` | 531, 826, 539 | 913, 1,006, 1,060 | 0.54 |
+| `unpaid-orders` | 1,542, 1,735, 1,504 | 2,816, 2,556, 3,134 | 0.55 |
+
+## Kafka Streams on Tagline
+
+The Kafka Streams peer also runs unchanged on Tagline, with `bench/billing --kafka-streams --on-tagline`. Its bills were right at 20,000 events/s, and its speed there has not been measured.
+
+## Into Postgres
+
+`bench/postgres --seconds 20` sends 100,000 charges/s through billing and [a sink](../docs/sinks.md), on one machine. In one run, the time from click to row was 42 / 64 ms. The goal is a p99 of 150, and it is met.
+
+## A compacted topic's size
+
+`tests/cases/run compacted-topic-stays-small` overwrites 10,000 keys a hundred times in about a minute, while nodes are killed and paused. `VALUE_BYTES=3000` gives the larger topic. It ran on a busy machine, with its data in memory.
+
+| live size | size over live size, once writes stop | at its peak | one node's files, just after the writes |
+| --- | --- | --- | --- |
+| 1.1 MB | 1.4 | 19 | 71 MB |
+| 30 MB, twice | 1.3 and 2.0 | 7.8 and 11.3 | 604 and 637 MB |
+
+The goal is three times the live size. It is met once writes stop, and **missed while they go on**, because this load overwrites the whole topic more than once a second, and [compaction runs a few seconds behind](compaction.md#measurements).
+Files shrink minutes later, and a node always has 67 MB of open segments.
+
+## Clusters in 0.5.0
+
+Each virtual machine ran a node and a worker at default settings, and the load had machines of its own. Their traffic passes a tunnel that takes about 1.5 cores, and round trips take 2 to 3 ms.
+Each row is one run of [the load on several machines](../bench/fleet/README.md#several-machines). The job has its default shape unless tasks are given.
+
+At 2,000,000 events/s the load is franz-go. At the higher rates it is encoded beforehand, and so is not a real client library. The runs of 75 s have an attribution of 60 s and a grace of 10 s, and the others 10 s and 2 s unless they say otherwise.
+
+| machines | events/s | producers | seconds | latency | goal |
+| --- | --- | --- | --- | --- | --- |
+| 12 | [the bare path](ordering-model), at 10,000 clicks/s and with no linger | | 10 | 12.8 / 27 | |
+| 12 | 2,000,000 | 14 | 75 | 25.5 / 69 | 20 / 60: **missed** |
+| 12 | 2,000,000, with 400 tasks | 14 | 75 | 32.1 / 64 | 20 / 60: **missed** |
+| 12 | 10,000,000 | 14 | 45 | 58.1 / 229 | p99 150: **missed** |
+| 12, one of them starved by its host | 10,000,000 | 14 | 45 | 40.4 / 1,499 | p99 150: **missed** |
+| 32, one of them starved by its host | 20,000,000 | 28 | 13 | 49 to 63 / 159 to 1,769 in each second | 19 / 150: **missed** |
+
+The rate was held in all of them. The starved machine among twelve gave up its leads only after half a minute, when charges had waited up to 3.7 s. From then on the p99 was 61 to 74.
+The slowest host decides the p99. In [earlier runs](starved-machines.md) at 10,000,000 events/s with this layout, it ranged from 93 to 492.
+With [one shard for each node](four-shards-a-node.md) in place of four, the p50 at 2,000,000 events/s is 4 ms lower.
+
+| fault | result | goal |
+| --- | --- | --- |
+| One link is cut for good, on 12 machines at 2,000,000 events/s. | The longest wait was 477 ms, and 552 ms on other machines. | 2 s: met |
+| Two of those machines die with a sixth of 400 tasks, after ten minutes of impressions. | The longest wait was 990 ms. | 1 s: met, narrowly |
+| The same, with standbys. | The worst second after the kill had a p99 of 198 ms. The run's longest wait was 485 ms, and its worst second came five minutes before the kill. | 300 ms: **not shown** |
+| Eight of 32 machines die at 20,000,000 events/s. The run ends before replicas are rebuilt. | The rate was held, and the longest wait was 2.9 s. From 7 s after the kill, each second's p99 was 151 to 385. | 1.5 s, and 150 ms within 5 s: **missed** |
+| The same, with replicas rebuilt from 5 s after the kill, on slightly earlier code. | The cluster **fell 6 s behind** while it copied, and then caught up only slowly. The longest wait was 10.8 s. | **missed** |
+| The same at 13,000,000 events/s, with replicas rebuilt from the default 30 s. | The rate was held. The worst second's p99 was 1.4 s at the kill, and 3.2 s while replicas were copied, which took 14 s. The longest wait was 4.8 s. | |
+| Twelve machines are offered 14,000,000 events/s for 30 s, with bids from their own producers. | They took 13,200,000, at 76 / 164. No lead moved. | |
+| They are offered 20,000,000. | They took **6,200,000**, which is every impression and click and almost no bids, at 55 / 299. No lead moved. | 9,000,000 and 150 ms: **missed** |
+| Three machines [lose power](power-cuts.md#on-separate-machines) at 300,000 events/s, singly three times and together four times. | Every valid click was charged exactly once, with `--io-uring` and without. | met |
+
+The journal has the known causes for [a lost rack](four-shards-a-node.md), [a starved machine](starved-machines.md) and [the rest](twelve-machines.md).
+
+On 220 such machines, a run of 40 s at 4,400,000 events/s from nine franz-go producers had a latency of 110 / 4,588. The goal is a p99 of 150, and it is **missed**.
+All events were taken, but the joins of a few shards fell seconds behind, and a window's rows came up to 7 s late. Of the 71 machines that ran tasks, 67 had no idle time.
+
+`simulate --machines 100,1000 --seed 1 --length-ms 300` counts packets in the simulator, at the same load for each machine. The busiest machine has 12,484 a second among 100, and 12,865 among 1,000. That is 1.03 times as many, where the limit is 1.5.
+
+## Rescaling in 0.5.0
+
+`bench/rescale` rescales billing at 1,000,000 events/s on one machine. The goal is to go from 100 tasks to 400 and back with ten minutes of impressions, within 30 s each way and with no second's p99 over 150 ms.
+**That has not been shown,** because the present code was timed only with less state, and only on the way down, which is the harder one. Every answer was right.
+
+| `bench/rescale --tasks 400,100 --attribution 20 --gap 22` | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| took | 13.9 s | 13.8 s | 19.1 s |
+| worst second's p99 | 41 | 29 | 30 |
+| longest that any charge took | 75 | 46 | 58 |
+
+The only run with ten minutes of impressions **missed** the goal, with worst seconds of 279 ms up and 2,261 ms down. It used io_uring, and its new tasks [all read their state at once](rescaling.md#what-it-costs).
+
+## A new parameter
+
+`bench/upgrade` ran billing at 1,000,000 events/s. The figure is the longest that any charge took, and the goal is 300 ms.
+
+| step | ms | from |
+| --- | --- | --- |
+| a new parameter for billing, which replaces all 400 tasks in 2.7 s | 247, **310** | two runs of an earlier release, with `--steps billing,tagline --warmup 15 --seconds 95` |
+| `tagline upgrade finish` | 35, 42 | the same |
+
+## SQL
+
+### Beside Flink SQL
+
+`bench/nexmark run SYSTEM flood` and `bench/nexmark run SYSTEM paced` give Tagline and Flink 2.2 the same [20 queries, events and client](../docs/testbed.md#nexmark), on one machine. Both are exactly-once, on a log with three replicas, with three partitions and three tasks in each stage.
+Under the flood, the two had equal answers to every query in every run. Nothing judged the answers of the paced runs.
+
+**Both goals are missed.** Tagline takes 1.5 times Flink's events per core, where the goal is 3, and fewer than Flink on four queries. On the four queries for which we have Flink's latency, Tagline's p99 is about half of it by geometric mean, where the goal is a fifth. On query 5 it is three times Flink's.
+
+| query | Tagline: thousands of events per core-second, each run | Flink: the same | ratio of medians | Tagline: p50 / p99 | Flink: p50 / p99 |
+| --- | --- | --- | --- | --- | --- |
+| q0 | 178, 187, 219 | 63, 107 | 2.2 | 8 / 13 | 33 / 55 |
+| q1 | 164, 163, 219 | 67, 93 | 2.1 | 8 / 14 |  |
+| q2 | 233, 251, 347 | 134, 153 | 1.7 | 8 / 20 |  |
+| q3 | 340, 337, 375 | 172, 176, 179 | 1.9 | 10 / 14 |  |
+| q4 | 114, 103, 124 | 63, 62, 70 | 1.8 | 18 / 26 |  |
+| q5 | 111, 117, 121 | 77, 88, 94 | 1.3 | 191 / 318 | 68 / 104 |
+| q7 | 72, 78, 83 | 52, 68, 69 | 1.1 | 92 / 104 |  |
+| q8 | 289, 306, 342 | 192, 237 | 1.4 | 40 / 128 |  |
+| q9 | 38, 40, 48 | 47, 49, 56 | **0.8** | 18 / 42 |  |
+| q10 | 172, 171, 189 | 66, 77 | 2.4 | 10 / 17 |  |
+| q11 | 143, 152, 236 | 77, 92, 85 | 1.8 | 95 / 244 |  |
+| q14 | 211, 230, 252 | 101, 120 | 2.1 | 8 / 12 |  |
+| q15 | 145, 124, 158 | 113, 113 | 1.3 | 9 / 16 |  |
+| q16 | 36, 38, 43 | 48, 59, 64 | **0.6** | 14 / 24 | 66 / 106 |
+| q17 | 126, 132, 151 | 73, 74, 86 | 1.8 | 12 / 25 |  |
+| q18 | 56, 60, 65 | 49, 65, 74 | **0.9** | 16 / 40 |  |
+| q19 | 33, 35, 40 | 36, 50, 57 | **0.7** | 24 / 58 | 66 / 142 |
+| q20 | 74, 74, 77 | 56, 60 | 1.3 | 16 / 33 |  |
+| q21 | 162, 146, 187 | 60, 82 | 2.3 | 9 / 14 |  |
+| q22 | 181, 189, 218 | 68, 114 | 2.1 | 9 / 16 |  |
+| geometric mean | 124 | 84 | 1.48 | 17 / 33 | |
+
+**CPU** includes the log's, which is Kafka 4.4 for Flink. After a warm-up of 1,000,000 events, 2,000,000 are offered in 2 s. The systems ran in turn, five queries at a time on six cores each.
+Flink's first run met a busy host, and reached our time limit after ten queries. The host was quietest in the last round, whose ratio is 1.55.
+Less CPU did not mean finishing sooner: with five clusters on one disk, Tagline's p99 under the flood was 20 to 43 s on queries 7, 9, 16, 18 and 19, and Flink's 7 to 13 s. [All rows](../bench/results/nexmark.csv) are kept.
+
+**Latency** is at 100,000 events/s, with a linger of 5 ms, four runs at a time on eight cores each. **Each figure is from one run of 4 to 6 s, and the systems did not run in turn.**
+Flink's are from the search for its settings, on a busier host. Its run of all queries printed no row within our limit of 105 s, and the cause was not traced.
+Tagline's windows (queries 5, 7, 8 and 11) are slow because a task passes its watermark on at most every 100 ms.
+
+**Flink had the best settings of [a short search](nexmark.md#tuning-flink) for each load.** For CPU, it checkpoints every 3 s and uses the parallel collector. For latency, it checkpoints every 30 ms through its changelog, takes no snapshots, and uses ZGC.
+Its state is on the heap, it reuses objects, and it writes only a key's last row in each checkpoint. It runs in one JVM, its state is not replicated, and its files and Kafka's were in memory, while Tagline synced to a disk. All that favours Flink.
+The runs are short, which counts against it, although each JVM first runs two queries that are not counted.
+
+### Beside Rust
+
+`cargo run --release --example query_cost -- all 400000` runs eight of Nexmark's queries, or their main parts, in SQL and on the Rust API. Both get the same events on one thread, without a log, and must give equal results.
+The goal is at most 1.5 times the CPU of Rust. The mean meets it, and two queries do not.
+
+| query | does | SQL's CPU over Rust's, in three runs |
+| --- | --- | --- |
+| q1 | computes a decimal | 1.12 to 1.14 |
+| q2 | filters | 1.13 to 1.21 |
+| q5 | counts in hopping windows | **1.63 to 1.67** |
+| q9 | keeps each key's best row | 1.28 to 1.38 |
+| q11 | counts in sessions | 1.39 to 1.46 |
+| q17 | upserts seven aggregates | **1.70 to 1.81** |
+| q20 | joins | 0.93 to 1.09 |
+| q22 | splits text | 1.35 to 1.45 |
+| | geometric mean | 1.33 to 1.34 |
+
+These are from a busy machine and a build without link-time optimization. In q9 and q17, SQL writes only a key's last row of each turn, and the Rust job writes all. [The journal](sql-speed.md) has the figures without that.
+SQL adds 15% to 19% to the CPU time of building the libraries in a clean release build. Its share of the final link has not been measured.

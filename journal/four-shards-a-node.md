@@ -2,7 +2,7 @@
 
 **Decision.** A new cluster of 8 to 32 founders gets four shards for each, and each of a node's shards has another next leader. When eight of 32 machines died at 20,000,000 events/s,
 the median wait was back at 100 ms after five seconds. With one shard for each node it had kept growing. The price is 4 ms of median latency at 2,000,000 events/s.
-**The goal is still missed**, and rebuilding the lost replicas at that rate still puts the cluster seconds behind. [benchmarks.md](../docs/benchmarks.md#machines-of-eight-cores) has the last runs.
+**The goal is still missed**, and rebuilding the lost replicas at that rate still puts the cluster seconds behind. [benchmarks.md](earlier-benchmarks.md#clusters-in-050) has the last runs.
 
 Latencies here are p50 / p99 in ms, from single runs on virtual machines of eight cores. Every answer was right in all of them.
 

@@ -5,7 +5,7 @@ A full machine of one or two cores is not taken to have a slow disk unless its s
 On 53 one-core machines, pacing took the p50 from 30.6 ms to 23.8.
 
 All three come from `4107e49`, and so does that figure. Its `journal/answer-pacing.md` has the race against eleven other settings. They were not raced again one by one.
-[benchmarks.md](../docs/benchmarks.md#machines-of-one-core) has the present figures.
+[benchmarks.md](earlier-benchmarks.md#clusters-in-050) has the present figures.
 
 | problem | how it was known | cure |
 | --- | --- | --- |

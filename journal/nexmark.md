@@ -2,7 +2,7 @@
 
 **Decision.** CPU is measured under a flood, and latency at a fixed rate, by one client that speaks only Kafka's protocol. One run cannot give both fairly.
 On query 19, Flink took 64,000 events per core-second under a flood with checkpoints every 3 s, and 17,000 at 100,000 events/s with checkpoints every 30 ms. Tagline took 14,000 and 16,000.
-So a single paced run would have shown a draw where Tagline was over four times dearer. [docs/benchmarks.md](../docs/benchmarks.md#sql) has the present figures.
+So a single paced run would have shown a draw where Tagline was over four times dearer. [docs/benchmarks.md](earlier-benchmarks.md#sql) has the present figures.
 
 ## The problem
 

@@ -62,3 +62,17 @@ The joins of the 28 machines had about 7,000 impressions a second, which is far 
 the workers took 0.78 cores before and 0.99 with it, and 0.86 and 1.00 with cold state. A standby that is asked for with `--standbys 1` has all blocks, and so no such reads.
 
 The 28 machines were not run again. Their slowest takeovers also met full disks and rebuilding replicas, which one machine did not show.
+
+## Before and after, at the ordinary load
+
+**Charges wait as long as before.** These are runs of `bench/billing --seconds 118 --attribution 120s --timeline` at 2,000,000 events/s, in this order. A worker with joins was killed at seconds 90, 100 and 110. Every answer was right.
+
+| shape | build | indexes, ms | longest wait after each kill, ms | the median second before the kills, p50 / p99 | host wait, s |
+| --- | --- | --- | --- | --- | --- |
+| 400 tasks | `5e605ce1` | | 2,033, 451, 528 | 21.9 / 43 | 416 |
+| | `148d7b65` | | 698, 486, 411 | 25.9 / 49 | 195 |
+| the job's own, with 4 joins | `5e605ce1` | 1,014 to 1,416 | 1,221, 1,217, 1,622 | 13.5 / 21 | 0 |
+| | `148d7b65` | 222 to 323 | 1,156, 1,340, 1,415 | 14.2 / 23 | 1 |
+
+The host was too busy for the first pair to show anything, and the judge did not count the first run's rate as held.
+In the second pair the join ran again about a second sooner, but both builds needed 7 s or more to catch up. That join takes 140,000 impressions a second, so this fits the limit described above.

@@ -89,7 +89,7 @@ One burst is ours. Every three seconds, each node files about 13 MB of index, an
 ## The table again
 
 Two changes followed: [io_uring became the default](direct-wal.md#the-default), and a cut that nothing waits for is filed 128 KiB at each tick. This is the same command, on another machine whose host kept the cores waiting for 12 s.
-Every answer was right. Charges took **17.8 / 96 ms** on 9.0 cores, and the median second had 17.1 / 28. [The benchmarks](../docs/benchmarks.md#the-main-job) have three runs in turn with 0.5.0.
+Every answer was right. Charges took **17.8 / 96 ms** on 9.0 cores, and the median second had 17.1 / 28. [The last section](#the-main-job-in-turn-with-050) has three runs in turn with 0.5.0.
 
 | ms | p50 before | p50 | p90 | p99 | mean of the median process | of the last |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -134,3 +134,15 @@ In the three rounds, the host kept the cores waiting for 30, 35 and 3 s under 0.
 | | `5e605ce1` | 214 / 461, 194 / 414, 110 / 201 | 6.1 to 6.6, 8.9 to 9.6 |
 
 Each build has runs that are many times slower than its others, so three rounds cannot show a small effect of reading back, and show no large one. The workers take about a core more than in 0.5.0, which we did not trace, and the nodes nearly as much less.
+
+## The main job, in turn with 0.5.0
+
+These are runs of `bench/billing --seconds 130`, shortly before `74b95e33`. Every answer was right. The third run of the new build is [the second table](#the-table-again).
+
+| | each run | worst second's p99 | cores | seconds for which the host kept the cores waiting |
+| --- | --- | --- | --- | --- |
+| the new build | 18.2 / 55, 17.9 / 85, 17.8 / 96 | 119, 154, 197 | 8.3, 9.0, 9.0 | 1, 12, 12 |
+| 0.5.0 | 18.6 / 100, 16.4 / 70, 17.7 / 100 | 185, 242, 291 | 10.2, 9.8, 9.8 | 4, 9, 38 |
+
+[The benchmarks](../docs/benchmarks.md#the-main-job) have later runs of 110 s, which outlast `attribution + grace` by only 40 s. In those, the first working version wrote about 99 bytes an event on each replica, against 49 now.
+On another machine, a run of 8 s gave it 23 / 49. We think that its median of 281 ms in the long runs comes from a saturated disk, and did not trace it.
