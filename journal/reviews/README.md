@@ -22,6 +22,7 @@ Each review was made by a model that had not written the code under review. A re
 - [An independent review of the stream engine and billing under arbitrary schedules, and of the controller's snapshot](schedules.md)
 - [An independent review of serial shuffles, the stamps of rows, and the restart for repeating timers](serial-shuffles.md)
 - [An independent review of the fixes for lost workers, removed nodes and undone plans](workers.md)
+- [Staged indexes and the order of refunds, each beside an older feature](staged-indexes-and-refund-order.md)
 
 ## SQL, sinks, schemas and transactions
 
@@ -29,6 +30,7 @@ Each review was made by a model that had not written the code under review. A re
 - [Compaction, Kafka's administrative calls, and the Postgres sink](compaction-and-sinks.md)
 - [A model's review of SQL](sql.md)
 - [A model's review of SQL's faster operators, lookup joins and idle timeouts](sql-order-and-lookups.md)
+- [Transactions in four rounds, and SQL's expiry, amid operations](four-rounds-and-expiry-amid-operations.md)
 
 ## The Kafka broker
 
@@ -97,11 +99,11 @@ Each review was made by a model that had not written the code under review. A re
 
 - [An independent review of changed tests, and of three small fixes](changed-tests.md)
 - [An independent review of the tests that changed with format 19](changed-tests-for-format-19.md)
-- [The tests and checkers that changed with format 22](changed-tests-for-format-22.md)
 - [Fault tests that were changed for rescaling, io_uring and this release](changed-tests-for-rescaling.md)
 - [Review of a replaced test and four expected failures](last-tests.md)
 - [The tests that now excuse librdkafka's deadlock](librdkafka-deadlock-in-tests.md)
 - [An independent review of tests that were loosened or changed](loosened-tests.md)
+- [The tests and checkers that changed with format 22](changed-tests-for-format-22.md)
 
 ## Several areas
 
@@ -112,4 +114,3 @@ Each review was made by a model that had not written the code under review. A re
 - [An independent review of what the other reviews changed](second-look.md)
 - [Review: what the names of `node` and `store` tell a newcomer](names.md)
 - [New write paths, copies and a followed registry, each beside an older feature](write-paths-and-a-followed-registry.md)
-- [Staged indexes and the order of refunds, each beside an older feature](staged-indexes-and-refund-order.md)
