@@ -104,7 +104,7 @@ impl Store {
     }
 
     /// Declares that the slices of a gap have been imported up to `through`. The rest stays a gap,
-    /// and a [doubt](super::unreadable) if it was one. Says whether the gap was still open.
+    /// and a doubt if it was one. Says whether the gap was still open.
     pub fn fill_gap(&mut self, id: ShardId, range: SliceRange, through: Stamp) -> bool {
         let Some(shard) = self.shards.present.get_mut(&id) else { return false };
         let left = Gap::from(range).within(shard.trimmed(range.tag), Stamp::MAX);
