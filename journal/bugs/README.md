@@ -435,6 +435,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 
 ## Recovering a stopped shard
 
+- [A recovery left slices of two histories side by side, and its shard never became whole](recovery-leaves-slices-of-two-histories.md) *(open)*
 - [A task panicked if its log had lost the end of a finished rescale](recovery-to-before-a-rescale-panics.md) *(open)*
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md) *(open)*
 - [A task's lost move could not be made again](lost-move-of-a-task-cannot-be-made-again.md)

@@ -131,8 +131,8 @@ impl Replica {
             Message::HasSnapshot(term) => {
                 if let Some(leadership) = &mut self.leadership {
                     leadership.handle_has_snapshot(
-                        from,
-                        term,
+                        (from, term),
+                        &self.fetcher,
                         &self.log,
                         &self.links,
                         &self.follower_watch,

@@ -17,6 +17,7 @@ use crate::replica::disk_full::incomplete_replicas::IncompleteReplicas;
 use crate::replica::leadership::Elections;
 use crate::replica::links::PeerLinks;
 use crate::replica::log::ReplicatedLog;
+use crate::replica::repair::catch_up::ReplicaFetcher;
 use crate::replica::write::entry;
 use crate::replica::write::leader::Leadership;
 
@@ -79,8 +80,8 @@ impl Elections {
 impl Leadership {
     pub(crate) fn handle_has_snapshot(
         &mut self,
-        follower: NodeId,
-        term: u64,
+        (follower, term): (NodeId, u64),
+        fetcher: &ReplicaFetcher,
         log: &ReplicatedLog,
         links: &PeerLinks,
         follower_watch: &FollowerWatch,
@@ -88,7 +89,7 @@ impl Leadership {
     ) {
         if self.term == term {
             self.reconciler.snapshot_confirmed_until.insert(follower, cx.ticks + CONFIRMED_TICKS);
-            self.tell_if_awaited(follower, log, links, follower_watch, cx);
+            self.tell_if_awaited(follower, fetcher, log, links, follower_watch, cx);
         }
     }
 

@@ -63,6 +63,14 @@ fn remains_in_doubt(range: SliceRange, page: &Page, gaps: &OffsetGaps) -> Vec<(S
     parts
 }
 
+/// Whether a page is just two slices whose offsets do not join, although no stamp lies between them. A recovery can
+/// leave such a pair, one from each history. No search can narrow that down, so neither counts as intact.
+fn is_contradiction(page: &Page, gaps: &OffsetGaps) -> bool {
+    matches!(&page.slices[..], [first, second]
+        if second.mark.stamp.previous() == first.mark.stamp
+            && gaps.skip(first.mark.end_offset()) != second.mark.offset)
+}
+
 impl ReplicaFetcher {
     /// The answer to a request for one tag's next slices, if it has yet to fetch them itself.
     fn tell_of_lack(&mut self, id: u64, tags: &[(Tag, Stamp)]) -> Option<Message> {
@@ -151,11 +159,13 @@ impl ReplicaFetcher {
         let want = &mut wants[at];
         let is_current =
             want.rest() == range && cx.store.trimmed(log.shard, range.tag) <= range.after;
+        let gaps = log.state.tags.gaps(range.tag, log.shard);
         match page.filter(|_| is_current).zip(want.damaged_after) {
             None => want.search = Search::Due,
-            Some((page, _)) if page.slices.is_empty() => want.search = Search::FoundNone,
+            Some((page, _)) if page.slices.is_empty() || is_contradiction(&page, &gaps) => {
+                want.search = Search::FoundNone
+            }
             Some((page, damaged_after)) => {
-                let gaps = log.state.tags.gaps(range.tag, log.shard);
                 for (after, through) in remains_in_doubt(range, &page, &gaps) {
                     cx.store.condemn(log.shard, range.tag, after, through);
                 }

@@ -7,10 +7,12 @@
 //! No record has fewer copies for it. The new ones are on a majority. The old ones are on the same
 //! disks as before, and the leader has checked that its own is one of those. A leader that is
 //! [copying them itself](crate::replica::repair::backfill) asks too, since a copy from it may never end.
+//! So does one that has proved slices lost, since giving them up takes a commit.
 //! After a recovery it asks every survivor, since that may hold slices which it serves only once it has its snapshot.
 
 use tagline_log::NodeId;
 
+use super::ReplicaFetcher;
 use crate::context::Context;
 use crate::peer::message::Message;
 use crate::replica::Replica;
@@ -27,6 +29,7 @@ impl Leadership {
     pub(crate) fn tell_if_awaited(
         &self,
         follower: NodeId,
+        fetcher: &ReplicaFetcher,
         log: &ReplicatedLog,
         links: &PeerLinks,
         follower_watch: &FollowerWatch,
@@ -37,7 +40,7 @@ impl Leadership {
         let is_needed = members.voters.contains(&follower)
             && members.is_quorum(answers)
             && !members.is_quorum(|node| answers(node) && !self.reconciler.is_copying(node));
-        if is_needed && cx.store.is_whole(log.shard)
+        if is_needed && (cx.store.is_whole(log.shard) || !fetcher.lost_slices(log, cx).is_empty())
             || log.is_backfilling() && (is_needed || log.may_salvage_from(follower, cx))
         {
             links.send(follower, Message::Awaited(self.term), cx);
