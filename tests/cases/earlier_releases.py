@@ -14,7 +14,7 @@ from harness import CLIENTS, TAGLINE, Site, eventually, no_scene
 
 ROOT = pathlib.Path.cwd()
 THIS_BUILD = TAGLINE
-RELEASES = {21: "746943f5", 20: "41a63c04", 18: "be6f487", 15: "76aff74", 14: "1cbf7d5"}
+RELEASES = {22: "b7234926", 21: "746943f5", 20: "41a63c04", 18: "be6f487", 15: "76aff74", 14: "1cbf7d5"}
 BUILDS = pathlib.Path(os.environ.get("RELEASE_BUILDS") or CLIENTS / "releases")
 
 

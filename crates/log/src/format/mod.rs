@@ -25,12 +25,12 @@ pub use since::{FieldSince, VariantSince, in_format};
 pub(crate) use since::{in_oldest_format, in_oldest_format_from};
 
 /// The newest disk format that this build reads and writes.
-pub const FORMAT: u32 = 22;
+pub const FORMAT: u32 = 23;
 /// The oldest disk format that this build reads.
 pub const OLDEST_FORMAT: u32 = 18;
 /// The lowest format that a cluster runs, which is that of the release before this one. A cluster whose data is of an
 /// earlier format uses this one as soon as it starts.
-pub const LOWEST_RUNNING_FORMAT: u32 = 21;
+pub const LOWEST_RUNNING_FORMAT: u32 = 22;
 /// The format of a message between Tagline's own processes, unless it needs a later one and says so. Both
 /// ends must have the same.
 pub const WIRE_VERSION: u32 = 19;
@@ -59,7 +59,7 @@ pub struct Outdated(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the cluster is running in a format before {LOWEST_RUNNING_FORMAT}, which this build of Tagline cannot join. \
-     Either upgrade it to release 0.5.0 and run `tagline upgrade finish`, or stop all of its nodes and workers \
+     Either upgrade it to release 0.6.0 and run `tagline upgrade finish`, or stop all of its nodes and workers \
      before you start this build. See docs/upgrading.md"
 )]
 pub struct TooOldToJoin;
