@@ -11,7 +11,7 @@
 
 **Cause.** Raft takes an acknowledgement for a copy of the whole log. A change of members, a snapshot and a handover all relied on that.
 
-**Fix.** The first three are in `node/src/replica/disk_full/incomplete_replicas.rs`.
+**Fix.** The first three are in `copies.rs` and `wholeness.rs`, in `node/src/replica/repair`.
 
 1. A leader ends a joint configuration only once a majority of the new voters have said that they applied its start and have no damage.
 2. Before a replica takes up a snapshot, it applies the entries of its own log that the snapshot's list of terms shows to have committed. So it also discards none of them if it defers the copy.

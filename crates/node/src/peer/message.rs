@@ -128,7 +128,7 @@ pub(crate) enum Message {
     },
     /// From a leader, to a replica that has long owed it an answer: it has committed this index.
     Behind(u64),
-    /// From a follower in a joint group: it is [whole](crate::replica::disk_full::incomplete_replicas), and holds so many committed
+    /// From a follower in a joint group: it is [whole](crate::replica::repair::wholeness), and holds so many committed
     /// changes of members.
     Whole(u64),
     /// From a follower that has yet to make up for a copy that it deferred.
@@ -280,7 +280,7 @@ pub(crate) struct RaftMessage {
     pub entries: Vec<Entry>,
     /// In the answer to a candidate, the disk that votes.
     pub voter: Option<DiskId>,
-    /// Whether the sender [lacks old slices](crate::replica::repair::copying_followers) that it has yet to copy.
+    /// Whether the sender [lacks old slices](crate::replica::repair::copies) that it has yet to copy.
     #[serde(with = "tagline_log::FieldSince::<22>")]
     pub is_copying: bool,
 }

@@ -15,7 +15,7 @@ impl Replica {
             self.witness.note_incarnation(from, letter.from, cx.time());
             self.log.forget_progress(from);
             self.fetcher.forget_lacks_of(from);
-            self.incomplete_replicas.forget(from);
+            self.leadership.iter_mut().for_each(|it| it.copies.forget(from));
             self.elections.note_restart(from, cx.me);
             self.consistency_check.note_change();
         }
@@ -124,7 +124,9 @@ impl Replica {
                 self.handle_keepalive(from, (term, commit), period_ticks, cx)
             }
             Message::Behind(index) => self.writes.handle_behind(from, index, &self.log),
-            Message::Whole(changes) => self.incomplete_replicas.handle_whole(from, changes, cx),
+            Message::Whole(changes) => {
+                self.leadership.iter_mut().for_each(|it| it.copies.handle_whole(from, changes, cx))
+            }
             Message::Deferring => self.handle_deferring(from, cx),
             Message::Hurry(term) if term < self.log.term() => {}
             Message::Hurry(_) => self.backfill.hurry(cx.ticks),
@@ -155,8 +157,7 @@ impl Replica {
                         message.entries.clear();
                     }
                     if let Some(leadership) = &mut self.leadership {
-                        let committed = self.log.committed();
-                        leadership.copying.handle_message(&mut message, is_copying, committed);
+                        leadership.copies.handle_answer(&mut message, is_copying, &self.log);
                     }
                     if message.msg_type == MessageType::MsgHeartbeatResponse {
                         self.writes.note_heartbeat_answer(from, cx);

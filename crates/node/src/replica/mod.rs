@@ -3,7 +3,7 @@
 //! An operation's way: [`write::proposals`] gathers it into a proposal; [`write::ready`] writes that, sends it with
 //! [`write::deferred_sends`], and applies it once a majority has synced it; [`read::subscriptions`] pushes its slices to readers.
 //! [`leadership::election`], [`rejoin::poll`], [`leadership::reconcile`], [`repair::catch_up`], [`disk_full::early_trim`], [`repair::consistency_check`], [`rejoin::history_check`] and
-//! [`repair::halt`] deal with things going wrong, [`disk_full::admission`] and [`disk_full::incomplete_replicas`] with full disks, and
+//! [`repair::halt`] deal with things going wrong, [`disk_full::admission`] with full disks, and
 //! [`leadership::quiescence`] with nothing going on.
 
 mod clock;
@@ -32,7 +32,6 @@ use crate::deferred_apply::ReplicaState;
 use crate::peer::message::{Incarnation, PeerMessage};
 use disk_full::admission::DiskAdmission;
 use disk_full::follower_watch::FollowerWatch;
-use disk_full::incomplete_replicas::IncompleteReplicas;
 use leadership::Elections;
 use links::PeerLinks;
 use log::{ReplicatedLog, start_raft};
@@ -68,7 +67,6 @@ pub(crate) struct Replica {
     fetcher: ReplicaFetcher,
     backfill: Backfill,
     disk_admission: DiskAdmission,
-    incomplete_replicas: IncompleteReplicas,
     consistency_check: ConsistencyCheck,
 }
 
@@ -140,7 +138,6 @@ impl Replica {
             fetcher: ReplicaFetcher::new(incarnation),
             backfill: Backfill::new(incarnation),
             disk_admission: DiskAdmission::default(),
-            incomplete_replicas: IncompleteReplicas::default(),
             consistency_check: ConsistencyCheck::new(cx),
         };
         if is_unreadable {
@@ -234,7 +231,7 @@ impl Replica {
             self.follower_watch.remind_needed(&mut self.log, &self.links, cx);
         }
         self.tick_relief(cx);
-        self.tick_incomplete_replicas(cx);
+        self.tick_wholeness(cx);
     }
 
     /// Does all that the input so far has made possible.

@@ -1,6 +1,6 @@
 //! A replica that lacks much follows its leader at once, and counts only when it has copied the old records.
 
-use tagline_log::{NodeId, Position, ReadSpec, Role, Tag};
+use tagline_log::{Answer, NodeId, Position, Query, ReadSpec, Role, Tag};
 use tagline_node::Tuning;
 use tagline_sim::{Shape, Stop, ms};
 
@@ -40,13 +40,17 @@ pub fn rebuilding(tags: u32) -> (Stage, Writer) {
 
 /// The third replica has missed much, and is back. Its copy is slow.
 pub fn returning() -> (Stage, Writer) {
-    let mut stage = Stage::group(3);
+    returning_among(3)
+}
+
+pub fn returning_among(replicas: u32) -> (Stage, Writer) {
+    let mut stage = Stage::group(replicas);
     let writer = stage.writer(HOME);
     stage.save(writer, ORDERS);
     stage.run_for(ms(100));
     stage.isolate(THIRD);
     fill(&mut stage, writer, 1);
-    slow_sources(&mut stage, 300);
+    stage.nodes().filter(|&it| it != THIRD).for_each(|node| stage.slow_reads(node, ms(300)));
     stage.heal();
     stage.wait_for("it to follow", |it| it.coverage().count(BEGUN) > 0);
     stage.run_for(ms(200));
@@ -301,4 +305,22 @@ fn a_copy_is_not_paced_once_a_single_whole_replica_is_left() {
         stage.retune(Tuning::tiny());
         stage.finish();
     }
+}
+
+#[test]
+fn a_record_is_not_on_every_replica_while_one_has_only_the_state() {
+    let (mut stage, writer) = returning();
+    let is_on_all = |stage: &mut Stage| {
+        let call = stage.client(writer.user).call(HOME, Query::OnEveryReplica);
+        stage.wait_for("the answer", |it| it.client(writer.user).is_settled());
+        let answer = stage.history.borrow()[call].answer.clone().expect("it has come");
+        answer.1 == Ok(Answer::OnEveryReplica(true))
+    };
+    assert!(!is_on_all(&mut stage));
+    slow_sources(&mut stage, 0);
+    stage.wait_for("its copy", |it| it.role(THIRD) == Role::Follower);
+    assert!(is_on_all(&mut stage));
+    // The audit knows no such query.
+    stage.history.borrow_mut().calls.clear();
+    stage.finish();
 }

@@ -4,7 +4,7 @@ use tagline_log::recovery::Plan;
 use tagline_log::{NodeId, Position, ReadSpec, Role, Tag};
 use tagline_sim::{Fate, Shape, Stop, ms};
 
-use crate::backfills::{BEGUN, fill, rebuilding, returning};
+use crate::backfills::{BEGUN, fill, rebuilding, returning_among};
 use crate::harness::{HOME, NODES, ORDERS, Stage};
 
 const LEADER: NodeId = NODES[0];
@@ -86,21 +86,21 @@ fn what_a_survivor_has_is_kept_although_it_was_leaving_the_shard() {
     }
 }
 
-/// Its log is empty, since it copies before it accepts its snapshot.
+/// Its log is empty, since it copies before it accepts its snapshot. Its disk is enrolled only beside a whole majority.
 #[test]
 fn what_a_survivor_has_copied_is_kept_although_it_has_no_log() {
-    let (mut stage, writer) = returning();
+    let (mut stage, writer) = returning_among(5);
     stage.kill(writer.user);
     stage.restart(OTHER, |disk| disk.wipe());
     stage.step_until(|it| it.coverage().count("catching up from a snapshot") > 1);
-    stage.isolate(THIRD);
+    NODES[2..].iter().for_each(|&node| stage.isolate(node));
     slow_reads(&mut stage, 5);
     stage.step_until(|it| it.node(OTHER).unwrap().status().written_bytes > 250_000);
     assert_eq!(
         (stage.coverage().count(BEGUN), stage.replica(OTHER, HOME).unwrap().applied),
         (1, 0)
     );
-    let (plan, kept) = recover_without(&mut stage, &[LEADER]);
+    let (plan, kept) = recover_without(&mut stage, &[LEADER, NODES[3], NODES[4]]);
     assert_eq!(plan.shards[0].source.node, THIRD);
     assert!(kept.len() > 100, "{} are left", kept.len());
 }

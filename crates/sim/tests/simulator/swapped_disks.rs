@@ -8,10 +8,11 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tagline_log::{NodeId, Role};
+use tagline_log::{NodeId, ReplicaStatus, Role};
 use tagline_sim::{Coverage, Shape, Stop, World, ms};
 use tagline_store::DiskSnapshot;
 
+use crate::backfills::fill;
 use crate::harness::{HOME, ORDERS, Stage};
 
 struct Site {
@@ -135,4 +136,80 @@ fn run_with_moves(replicas: u32, seed: u64) -> u64 {
 fn nor_does_one_lose_a_record_while_replicas_leave_and_are_asked_back() {
     let runs = (0..60).map(|seed| run_with_moves(if seed % 2 == 0 { 1 } else { 3 }, seed));
     assert!(runs.sum::<u64>() > 600, "the shard has hardly served");
+}
+
+/// Saves so much that a copy outlasts several restarts.
+fn with_slow_copies(replicas: u32, seed: u64) -> Site {
+    let shape = Shape { nodes: replicas, shards: 1, replicas };
+    let mut stage = Stage::around(World::new(shape, seed));
+    let writer = stage.writer(HOME);
+    fill(&mut stage, writer, 1);
+    stage.kill(writer.user);
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(300)));
+    Site { stage, rng: SmallRng::seed_from_u64(seed), shelves: BTreeMap::new() }
+}
+
+impl Site {
+    /// Publishes a record each half second. Meanwhile some disk that counts must have the old records, and
+    /// nobody may call a record lost.
+    fn run_under_watch(&mut self, half_seconds: u32) {
+        for _ in 0..half_seconds {
+            let producer = self.stage.user();
+            self.stage.client(producer).publish(&[((ORDERS, 1, 20), None)]);
+            self.stage.run_for(ms(500));
+            self.stage.kill(producer);
+            let all =
+                Vec::from_iter(self.stage.nodes().filter_map(|it| self.stage.replica(it, HOME)));
+            assert!(all.iter().all(|it| it.lost.is_empty()), "records are called lost");
+            let lacks = |it: &ReplicaStatus| it.is_enrolled && (it.applied == 0 || it.damaged > 0);
+            assert!(!all.iter().all(lacks), "no disk that counts has the records");
+        }
+    }
+
+    fn finish_at_full_speed(mut self) {
+        self.stage.nodes().for_each(|node| self.stage.slow_reads(node, ms(0)));
+        self.find_the_right_disks();
+        self.stage.finish();
+    }
+}
+
+#[test]
+fn a_rolling_restart_with_missed_mounts_stops_the_shard_if_its_copies_have_not_ended() {
+    let mut site = with_slow_copies(3, 1);
+    for node in [3, 2, 1].map(NodeId) {
+        site.swap_disk(node, false);
+        site.run_under_watch(12);
+    }
+    assert_eq!(site.stage.coverage().count("enrolling a disk"), 1);
+    assert_eq!(site.stage.leader(HOME), None);
+    assert_eq!([1, 2].map(|it| site.stage.role(NodeId(it))), [Role::Stranded; 2]);
+    site.finish_at_full_speed();
+}
+
+#[test]
+fn a_disk_keeps_its_vote_until_a_voter_that_lags_has_copied_the_old_records() {
+    let (mut stage, _) = crate::backfills::returning();
+    stage.restart(NodeId(2), |disk| disk.wipe());
+    let wiped_at = stage.now();
+    stage.wait_for("the enrolment", |it| it.coverage().count("enrolling a disk") > 0);
+    assert_eq!(stage.replica(NodeId(3), HOME).unwrap().uncopied, 0);
+    assert!(stage.now() > wiped_at + ms(500), "the copy was not slow");
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(0)));
+    stage.finish();
+}
+
+#[test]
+fn nor_does_any_order_of_mounts_lose_a_record_while_copies_are_slow() {
+    let seeds = std::env::var("SWAPPED_DISKS_SEEDS").map_or(12, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let mut site = with_slow_copies(if seed % 3 == 2 { 5 } else { 3 }, seed);
+        for _ in 0..8 {
+            let (node, is_from_shelf) = (site.any_node(), site.rng.random_bool(0.3));
+            site.swap_disk(node, is_from_shelf);
+            let half_seconds = site.rng.random_range(1..16);
+            site.run_under_watch(half_seconds);
+        }
+        site.finish_at_full_speed();
+    }
 }

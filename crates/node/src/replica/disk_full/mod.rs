@@ -5,4 +5,3 @@ pub(crate) mod awaited_input;
 pub(crate) mod early_trim;
 pub(crate) mod follower_watch;
 pub(crate) mod fullness;
-pub(crate) mod incomplete_replicas;

@@ -2,7 +2,7 @@
 //!
 //! It may be on an old copy of its disk, which nothing tells from one that has only missed much, and a node must catch
 //! up before it votes. The exception is a shard whose other voters cannot elect a leader, as for
-//! [commits](crate::replica::repair::copying_followers). The [poll](crate::replica::rejoin::poll) keeps that vote safe.
+//! [commits](crate::replica::repair::copies). The [poll](crate::replica::rejoin::poll) keeps that vote safe.
 
 use crate::context::Context;
 use crate::replica::Replica;

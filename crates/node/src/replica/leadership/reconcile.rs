@@ -13,7 +13,6 @@ use crate::context::Context;
 use crate::health::Fitness;
 use crate::replica::Replica;
 use crate::replica::disk_full::follower_watch::FollowerWatch;
-use crate::replica::disk_full::incomplete_replicas::IncompleteReplicas;
 use crate::replica::leadership::Elections;
 use crate::replica::links::PeerLinks;
 use crate::replica::log::ReplicatedLog;
@@ -34,8 +33,6 @@ const SICK_DRAIN_TICKS: u64 = 12;
 const SICK_RETRY_TICKS: u64 = 50;
 /// A snapshot may have been lost, so it is offered again this often.
 const SNAPSHOT_TICKS: u64 = 50;
-/// A follower's word that it has the snapshot holds for this long.
-const CONFIRMED_TICKS: u64 = 30;
 
 #[derive(Default)]
 pub(crate) struct Reconciler {
@@ -49,8 +46,6 @@ pub(crate) struct Reconciler {
     /// When the transfer target takes over although proposals are in flight.
     drain_deadline: Option<u64>,
     sick_retry_tick: u64,
-    /// Until when each follower is taken to have a snapshot, and so is not sent another.
-    snapshot_confirmed_until: BTreeMap<NodeId, u64>,
     pub(super) stalled_voters: StalledVoters,
 }
 
@@ -58,11 +53,6 @@ impl Reconciler {
     /// The replica to which leadership is being transferred.
     pub fn transfer_target(&self) -> Option<NodeId> {
         self.transfer_target
-    }
-
-    /// Whether `follower` has lately said that it is copying a snapshot's slices.
-    pub fn is_copying(&self, follower: NodeId) -> bool {
-        self.snapshot_confirmed_until.contains_key(&follower)
     }
 }
 
@@ -88,7 +78,7 @@ impl Leadership {
         cx: &mut Context,
     ) {
         if self.term == term {
-            self.reconciler.snapshot_confirmed_until.insert(follower, cx.ticks + CONFIRMED_TICKS);
+            self.copies.handle_has_snapshot(follower, cx);
             self.tell_if_awaited(follower, fetcher, log, links, follower_watch, cx);
         }
     }
@@ -113,12 +103,7 @@ impl Leadership {
     }
 
     /// The fittest replica that should lead instead, and of equals the most preferred.
-    fn choose_heir(
-        &self,
-        log: &ReplicatedLog,
-        incomplete_replicas: &IncompleteReplicas,
-        cx: &Context,
-    ) -> Option<NodeId> {
+    fn choose_heir(&self, log: &ReplicatedLog, cx: &Context) -> Option<NodeId> {
         let wanted = cx.wanted(log.shard);
         // A crowd that fills the controller's small machine would fill the next one.
         let is_crowded = cx.health.vitals.is_cpu_bound && cx.topology.is_crowded(cx.me);
@@ -147,7 +132,7 @@ impl Leadership {
                 && self.streak(node) >= needed
                 && cx.fitness(node) <= least_fit
                 && (must_leave || !cx.has_hung_read(node))
-                && (must_leave || is_sick || !incomplete_replicas.is_deferring(node, cx))
+                && (must_leave || is_sick || !self.copies.is_backfilling(node))
                 && (must_leave || is_sick || is_lacking || suits(cx.space_of(node)))
         });
         let transfer_target = able.min_by_key(|&node| cx.fitness(node));
@@ -157,7 +142,8 @@ impl Leadership {
     /// A leader whose vote is about to end hands over at once, and its transfer target ends it.
     fn choose_successor(&self, log: &ReplicatedLog, cx: &Context) -> Option<NodeId> {
         let new = log.state.members.new_group();
-        let able = new.iter().copied().filter(|&node| self.streak(node) > 0);
+        let able =
+            new.iter().copied().filter(|&node| self.streak(node) > 0);
         let transfer_target = able.min_by_key(|&node| cx.fitness(node));
         transfer_target.filter(|_| !new.contains(&cx.me) && !log.raft.raft.has_pending_conf())
     }
@@ -189,10 +175,10 @@ impl Leadership {
         }
     }
 
-    fn change_members(&self, can_spare_old_voters: bool, log: &mut ReplicatedLog, cx: &Context) {
+    fn change_members(&self, is_whole: bool, log: &mut ReplicatedLog, cx: &Context) {
         let members = &log.state.members;
         let version = cx.topology.version.max(members.topology_version);
-        let is_copying = |node| self.copying.has(node);
+        let is_copying = |node| self.copies.is_backfilling(node);
         let is_held_back = |node| is_copying(node) && !members.voters.contains(&node);
         let keeps_up =
             |node| node == cx.me || self.streak(node) >= PROMOTION_PERIODS && !is_held_back(node);
@@ -200,7 +186,8 @@ impl Leadership {
         let is_kept = |node| log.may_salvage_from(node, cx);
         let change = match members.next_step(cx.wanted(log.shard), keeps_up, is_kept) {
             Some(Change::LeaveJoint)
-                if members.new_group().contains(&cx.me) && can_spare_old_voters =>
+                if members.new_group().contains(&cx.me)
+                    && self.copies.can_spare_old_voters(members, is_whole, cx) =>
             {
                 Change::LeaveJoint
             }
@@ -229,8 +216,7 @@ impl Replica {
     pub(crate) fn steer(&mut self, cx: &mut Context) {
         self.follow_role(cx);
         self.elections.judge_takeover(&self.log, cx);
-        let can_spare_old_voters =
-            self.log.state.members.joint.is_some() && self.can_spare_old_voters(cx);
+        let is_whole = self.is_whole(cx);
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.reconciler.transfer_target.is_some()
             && cx.ticks >= leadership.reconciler.handover_deadline
@@ -240,9 +226,9 @@ impl Replica {
             leadership.reconciler = Reconciler { sick_retry_tick, ..Reconciler::default() };
         }
         if cx.ticks.is_multiple_of(SNAPSHOT_TICKS) {
-            let confirmed = &mut leadership.reconciler.snapshot_confirmed_until;
-            confirmed.retain(|_, until| cx.ticks < *until);
-            for peer in self.log.state.members.all().filter(|peer| !confirmed.contains_key(peer)) {
+            let copies = &mut leadership.copies;
+            copies.expire_snapshots(cx);
+            for peer in self.log.state.members.all().filter(|&peer| !copies.has_snapshot(peer)) {
                 self.log.raft.report_snapshot(peer.0.into(), SnapshotStatus::Failure);
             }
         }
@@ -251,14 +237,14 @@ impl Replica {
             leadership.take_stock(&self.log, cx);
             leadership.note_stalled_voters(&self.log);
             match leadership
-                .choose_heir(&self.log, &self.incomplete_replicas, cx)
+                .choose_heir(&self.log, cx)
                 .or_else(|| leadership.choose_successor(&self.log, cx))
             {
                 Some(transfer_target) => {
                     leadership.begin_handover(transfer_target, cx.health.is_sick(), &self.log, cx)
                 }
                 None if leadership.leave_if_cut_off(&self.log, cx) => {}
-                None => leadership.change_members(can_spare_old_voters, &mut self.log, cx),
+                None => leadership.change_members(is_whole, &mut self.log, cx),
             }
         }
     }

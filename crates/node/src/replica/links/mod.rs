@@ -89,7 +89,7 @@ impl PeerLinks {
             }
             _ => {
                 let mut packed = RaftMessage::pack(message, log.disk)?;
-                packed.is_copying = log.is_backfilling();
+                packed.is_copying = log.has_deferred_copy();
                 Message::Raft(packed)
             }
         };

@@ -11,6 +11,9 @@
 //! lacks a committed entry needs the vote of one of those disks, and is refused. If most of them are
 //! absent, nobody is elected who could enrol others, and the shard stops until they are back.
 //!
+//! An entry's records need not be on every disk that has accepted it, though. So a voter's disk is superseded only
+//! while a majority of the others [has all records](crate::replica::repair::copies). Until then the new disk waits.
+//!
 //! That takes disks which keep their entries, and a node that leaves a shard deletes its replica. So
 //! an empty replica [waits for a leader](RejoinState::may_have_left) if its node may have been asked back.
 //!
@@ -30,6 +33,7 @@ use crate::replica::log::ReplicatedLog;
 use crate::replica::rejoin::forced_recovery::RecoveryState;
 use crate::replica::rejoin::poll::RejoinState;
 use crate::replica::write::entry::{self, Payload};
+use crate::replica::write::leader::Leadership;
 
 /// How often a directory of format 18 asks to have its id recorded.
 const ASK_TICKS: u64 = 10;
@@ -199,15 +203,19 @@ impl Replica {
         };
         let is_due =
             disks.of(node) != Some(disk) && !request.is_overtaken(self.log.term(), present_since);
-        let can_commit =
-            self.leading_term().is_some() && self.log.state.members.is_quorum(takes_part);
-        if is_due && !can_commit {
+        let takes_a_vote =
+            self.log.state.members.voters.contains(&node) && !disks.counts(node, disk);
+        let can_spare = |it: &Leadership| it.copies.can_spare_disk_of(node, &self.log, cx);
+        let is_possible = self.leading_term().is_some()
+            && self.log.state.members.is_quorum(takes_part)
+            && (!takes_a_vote || self.leadership.as_ref().is_some_and(can_spare));
+        if is_due && !is_possible {
             // However much room it has, the majority must be made of others, which may be full.
             self.follower_watch.note_absence(node);
         }
         if is_staying
             && is_due
-            && can_commit
+            && is_possible
             && self.log.unapplied().find_map(entry::decode_enrolment).is_none()
             && self
                 .log

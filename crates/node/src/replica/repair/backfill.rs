@@ -4,7 +4,7 @@
 //! range as a gap, which is never served and outlasts a restart. What is left to copy then only shrinks, so the copy
 //! races nothing, and takes only what the node's [throttle](crate::catch_up_throttle) finds to be spare,
 //! unless fewer than a majority of the voters are whole and in reach.
-//! Until it ends, the replica sends readers elsewhere, and its leader [does not count it](super::copying_followers).
+//! Until it ends, the replica sends readers elsewhere, and its leader [does not count it](super::copies).
 //!
 //! The gaps are copied in [batches](Batch), one page at a time, each as large as the throttle allows. A gap
 //! that no peer can fill is handed to the repair of damage, which finds out [what is lost](super::unrepairable).

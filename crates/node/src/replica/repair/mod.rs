@@ -3,6 +3,7 @@
 pub(crate) mod backfill;
 pub(crate) mod catch_up;
 pub(crate) mod consistency_check;
-pub(crate) mod copying_followers;
+pub(crate) mod copies;
 pub(crate) mod halt;
 mod unrepairable;
+mod wholeness;

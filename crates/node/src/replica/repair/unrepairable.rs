@@ -233,12 +233,12 @@ impl Replica {
         tags: &[(Tag, Stamp)],
         cx: &Context,
     ) -> Option<Message> {
-        // One that was wiped while it left the shard is never offered a snapshot.
+        // One that was wiped while it left the shard is never offered a snapshot. One that waits for its enrolment may
+        // wait for these very slices. It speaks only beside a leader, whose majority must have had them.
+        let counts = self.rejoin.is_cleared() && self.rejoin.is_enrolled()
+            || self.rejoin.reports().any(|(_, it)| it.is_leader) && !self.rejoin.is_enrolled();
         let has_nothing = |&(tag, after): &(Tag, Stamp)| {
-            self.log.is_empty()
-                && self.rejoin.is_cleared()
-                && self.rejoin.is_enrolled()
-                && cx.store.held_through(self.log.shard, tag) <= after
+            self.log.is_empty() && counts && cx.store.held_through(self.log.shard, tag) <= after
         };
         if matches!(tags, [only] if has_nothing(only)) {
             return Some(Message::Lacks { id, through: Stamp::MAX });

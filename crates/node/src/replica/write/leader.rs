@@ -18,7 +18,7 @@ use crate::replica::leadership::reconcile::Reconciler;
 use crate::replica::links::PeerLinks;
 use crate::replica::log::ReplicatedLog;
 use crate::replica::read::queries;
-use crate::replica::repair::copying_followers::CopyingFollowers;
+use crate::replica::repair::copies::Copies;
 
 /// How often a follower that is overdue is told so.
 const REMINDER_TICKS: u64 = 50;
@@ -31,7 +31,7 @@ pub(crate) struct Leadership {
     follower_lag: FollowerLag,
     replication_waits: ReplicationWaits,
     pub reconciler: Reconciler,
-    pub copying: CopyingFollowers,
+    pub copies: Copies,
 }
 
 impl Leadership {
@@ -44,7 +44,7 @@ impl Leadership {
             follower_lag,
             replication_waits: ReplicationWaits::default(),
             reconciler,
-            copying: CopyingFollowers::default(),
+            copies: Copies::default(),
         }
     }
 
@@ -59,16 +59,13 @@ impl Leadership {
     }
 
     pub(crate) fn handle_tick(&mut self, log: &ReplicatedLog, links: &PeerLinks, cx: &mut Context) {
-        let Self { proposer, follower_lag, replication_waits, copying, .. } = self;
+        let Self { proposer, follower_lag, replication_waits, copies, .. } = self;
         proposer.handle_tick(&log.state, cx);
-        copying.handle_tick(&log.raft.raft, &log.state.members, cx);
+        copies.handle_tick(log, cx);
         let committed = log.committed();
         let matched = log.raft.raft.prs().iter().map(|(&id, it)| (id, it.matched));
         follower_lag.update(matched, committed, cx.time());
-        let voters = log.state.members.groups().iter().flatten();
-        let progress = voters.map(|node| log.raft.raft.prs().get(node.0.into()));
-        let replicated = progress.map(|it| it.map_or(0, |it| it.matched)).min();
-        replication_waits.handle_tick(replicated.unwrap_or(0), cx);
+        replication_waits.handle_tick(copies.on_every_voter(log, cx), cx);
         if cx.ticks.is_multiple_of(REMINDER_TICKS) {
             let overdue = follower_lag.overdue(cx.time()).map(|id| NodeId(id as u32));
             for node in Vec::from_iter(overdue.filter(|&node| node != cx.me)) {

@@ -1,4 +1,4 @@
-//! The [questions](tagline_log::Query::OnEveryReplica) that wait until every voter has their entry.
+//! The [questions](tagline_log::Query::OnEveryReplica) that wait until every voter has the records of all entries up to theirs.
 
 use std::collections::VecDeque;
 
@@ -28,7 +28,7 @@ impl ReplicationWaits {
         self.0.push_back(Wait { asker, index, due_tick: cx.ticks + TIMEOUT_TICKS });
     }
 
-    /// `replicated` is the last index that every voter has acknowledged.
+    /// `replicated` is the index up to which every voter has all records.
     pub fn handle_tick(&mut self, replicated: u64, cx: &mut Context) {
         while let Some(wait) =
             self.0.pop_front_if(|it| it.index <= replicated || it.due_tick <= cx.ticks)

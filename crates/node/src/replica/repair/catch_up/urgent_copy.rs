@@ -2,7 +2,7 @@
 //!
 //! If a voter fails while another is copying the shard, nothing commits until that copy ends, which can
 //! take minutes. So the leader tells the copier, which then accepts the snapshot at once and
-//! [fetches its slices later](crate::replica::disk_full::incomplete_replicas), as a full replica does.
+//! [fetches its slices later](crate::replica::repair::wholeness), as a full replica does.
 //!
 //! No record has fewer copies for it. The new ones are on a majority. The old ones are on the same
 //! disks as before, and the leader has checked that its own is one of those. A leader that is
@@ -39,7 +39,7 @@ impl Leadership {
         let answers = |node| node == cx.me || !follower_watch.is_out_of_reach(node, cx);
         let is_needed = members.voters.contains(&follower)
             && members.is_quorum(answers)
-            && !members.is_quorum(|node| answers(node) && !self.reconciler.is_copying(node));
+            && !members.is_quorum(|node| answers(node) && !self.copies.has_snapshot(node));
         if is_needed && (cx.store.is_whole(log.shard) || !fetcher.lost_slices(log, cx).is_empty())
             || log.is_backfilling() && (is_needed || log.may_salvage_from(follower, cx))
         {
