@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tagline_log::{Identity, NodeId, NodeStatus, Refusal, ShardId, TICK, Topology};
+use tagline_log::{Identity, NodeId, NodeStatus, ProcessId, Refusal, ShardId, TICK, Topology};
 use tagline_store::{Disk, Event, IoResult, OpenError, Store, StoreConfig};
 
 use health::Health;
@@ -195,6 +195,13 @@ impl Node {
     /// The newest topology that the node has.
     pub fn topology(&self) -> &Topology {
         &self.context.topology
+    /// Gives the id by which peers will know this process, and returns what it knows of processes at first.
+    /// Call it once. It may block.
+    pub fn begin_process(&mut self, process: ProcessId) -> PeerProcesses {
+        let earlier = self.context.store.add_process(process);
+        PeerProcesses::new(self.context.me, process).after(earlier)
+    }
+
     }
 
     /// Takes its owner's `topology` if it is newer, and works towards it.

@@ -17,7 +17,7 @@ use tagline_log::{
     AccessRights, Credentials, Identity, NodeId, OtherProtocol, ProcessId, Route, ShardId, TICK,
     Topology,
 };
-use tagline_node::{ConnectionId, Envelope, Node, Now, Output, PeerProcesses};
+use tagline_node::{ConnectionId, Envelope, Node, Now, Output};
 use tagline_store::IoResult;
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -118,7 +118,7 @@ async fn let_connections_write() {
 
 impl Driver {
     pub fn new(
-        node: Node,
+        mut node: Node,
         wiring: Channels,
         listener: TcpListener,
         uses_io_uring: bool,
@@ -132,7 +132,7 @@ impl Driver {
             process,
             credentials: wiring.credentials.clone(),
             topology: wiring.topology.subscribe(),
-            processes: PeerProcesses::new(wiring.identity.node, process).into(),
+            processes: node.begin_process(process).into(),
             dialler: Default::default(),
         });
         let port = Arc::new(PortListener {

@@ -217,7 +217,11 @@ impl Store {
 
     /// Does the writing that a read-only opening has left out, if it has. This blocks.
     pub fn begin_writing(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.config.is_read_only) { self.finish_first_cut() } else { Ok(()) }
+        if std::mem::take(&mut self.config.is_read_only) {
+            self.finish_first_cut()?;
+            self.save_processes();
+        }
+        Ok(())
     }
 
     fn finish_first_cut(&mut self) -> io::Result<()> {
@@ -369,6 +373,7 @@ impl Store {
         needed.extend(cuts.cutting.iter().flat_map(|it| &it.tables).map(|table| table.file()));
         let is_needed = |file| match file {
             FileName::LossNote
+            | FileName::Processes
             | FileName::Owner(_)
             | FileName::Aside(..)
             | FileName::Manifest(_) => true,

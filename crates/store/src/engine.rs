@@ -65,6 +65,7 @@ pub struct Store {
     pub(super) cuts: Checkpointer,
     pub(super) maintenance: Maintenance,
     pub(super) track: LossState,
+    pub(super) unsaved_processes: Vec<tagline_log::ProcessId>,
     pub(super) events: VecDeque<Event>,
     /// The time since the first tick.
     pub(super) now: Duration,
@@ -108,6 +109,7 @@ impl Store {
             table_set: TableSet::found(manifest.tables),
             folder: FilePool::new(files, manifest.extents, free_bytes),
             reads: Reads::default(),
+            unsaved_processes: Vec::new(),
             events: gaps.collect(),
             now: Duration::ZERO,
             last_tick: None,

@@ -37,6 +37,7 @@ mod memtable;
 mod page;
 mod parity;
 mod preallocate;
+mod process_list;
 mod quarantine;
 mod query;
 mod reads;

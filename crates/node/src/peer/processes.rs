@@ -12,6 +12,8 @@
 //! All peers may have forgotten a replaced process, by restarting together. They still know its
 //! successor, and name it. Only a clock could tell a successor from a predecessor, so a node that
 //! hears of any other process with its own id polls its peers again, as it would after a restart.
+//! The exception is those that ran on its own directory, which lists them. This process has all that they
+//! stored, or else the poll at its start has made up for that. A peer may name one of them months later.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -36,7 +38,7 @@ pub struct VerifiedProcess {
 pub struct PeerProcesses {
     me: NodeId,
     process: ProcessId,
-    /// The other processes that peers have found at this node's address.
+    /// The earlier processes of this directory, and the others that peers have found at this node's address.
     other_selves: BTreeSet<ProcessId>,
     has_new_self: bool,
     peers: BTreeMap<NodeId, ProcessHistory>,
@@ -64,6 +66,11 @@ impl PeerProcesses {
     pub fn new(me: NodeId, process: ProcessId) -> Self {
         let (other_selves, peers) = Default::default();
         Self { me, process, other_selves, has_new_self: false, peers, version: 0 }
+    }
+
+    /// The same, if these processes have run on its directory before.
+    pub(crate) fn after(self, earlier: Vec<ProcessId>) -> Self {
+        Self { other_selves: earlier.into_iter().collect(), ..self }
     }
 
     /// Whether peers have named yet another process of this node since the last call. If so, call

@@ -141,11 +141,11 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         assert!(host.process.is_none(), "node {id} is running already");
         let now = Now { monotonic: Duration::ZERO, wall_ns: host.wall_ns(self.now) };
-        let node = Node::open(self.saboteur.mount(id, &host.disk), config, seed, now)?;
+        let mut node = Node::open(self.saboteur.mount(id, &host.disk), config, seed, now)?;
         host.disk_id = node.status().disk;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
         let (process, jumped) = (ProcessId(seed), Duration::ZERO);
-        let peers = PeerProcesses::new(node_on(id), process);
+        let peers = node.begin_process(process);
         host.process = Some(Process {
             id: process,
             peers,

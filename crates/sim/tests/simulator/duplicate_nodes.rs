@@ -2,6 +2,7 @@
 
 use tagline_log::{NodeId, Placement, ReadSpec, Role, ShardId};
 use tagline_sim::{Bug, Fate, Shape, Stop, ms};
+use tagline_store::{Disk, FileName};
 
 use crate::harness::{HOME, NODES, ORDERS, Stage, Writer};
 
@@ -179,6 +180,7 @@ fn nor_does_it_once_its_sender_may_have_had_a_successor() {
 }
 
 /// Only the last node met the process that ran before the clock was set back, and it tells of it late.
+/// The folder has lost its list of processes.
 #[test]
 fn a_node_whose_clock_was_set_back_runs_on_when_it_hears_of_its_predecessor() {
     let (mut stage, [first, second, node, fourth, last]) = (Stage::group(5), NODES);
@@ -191,6 +193,7 @@ fn a_node_whose_clock_was_set_back_runs_on_when_it_hears_of_its_predecessor() {
     stage.heal();
     stage.isolate(last);
     stage.set_clock(node, -3_600_000);
+    stage.disk(node).remove(FileName::Processes).unwrap();
     stage.start(node).unwrap();
     stage.wait_for("it to be back", |it| it.role(node) == Role::Follower);
     stage.run_for(ms(100));
@@ -226,4 +229,28 @@ fn two_processes_on_copies_of_one_disk_do_not_both_found_a_new_shard() {
     let leads = |machine| stage.node(machine).is_some_and(|it| it.leading().any(|it| it.0 == new));
     let sides = [[first, old], [second, REPLACED]].map(|side| side.into_iter().any(leads));
     assert_ne!(sides[0], sides[1], "exactly one side must lead the new shard");
+}
+
+/// The fourth node knew the third's first process. The other two have forgotten it by restarting.
+#[test]
+fn a_node_does_not_take_its_own_earlier_process_for_a_rival() {
+    let mut stage = Stage::new(Shape { nodes: 4, shards: 1, replicas: 3 }, None);
+    let [first, second, third, spare, _] = NODES;
+    stage.move_to(&[third, first, spare]);
+    stage.move_to(&[first, second, third]);
+    stage.run_for(ms(1000));
+    stage.isolate(spare);
+    [first, second, third].into_iter().for_each(|node| stage.stop(node, Stop::Kill));
+    stage.run_for(ms(100));
+    [first, second, third].into_iter().for_each(|node| stage.start(node).unwrap());
+    let writer = stage.writer(HOME);
+    stage.run_for(ms(1000));
+
+    stage.destroy(second);
+    stage.heal();
+    stage.begin_move(&[first, third, spare]);
+    stage.nodes().for_each(|node| stage.offer_topology(node));
+    stage.run_for(ms(3000));
+    assert!(is_saved_soon(&mut stage, writer));
+    stage.finish();
 }

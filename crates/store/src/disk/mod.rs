@@ -23,6 +23,8 @@ pub use memory::{DiskSnapshot, MemoryDisk};
 pub enum FileName {
     /// Says that the folder may have lost anything.
     LossNote,
+    /// The ids of the processes that have run on the folder.
+    Processes,
     /// An empty file, whose number is a checksum of the folder's owner. It outlasts the manifests.
     Owner(u32),
     /// One of the files below, from before both manifests were damaged. It is never read.
@@ -49,7 +51,7 @@ pub enum FileKind {
 impl FileName {
     pub(super) fn number(self) -> u32 {
         match self {
-            Self::LossNote => 0,
+            Self::LossNote | Self::Processes => 0,
             Self::Owner(it)
             | Self::Aside(_, it)
             | Self::Manifest(it)
@@ -61,7 +63,7 @@ impl FileName {
     /// Its name once it is set aside, if it can be.
     pub(super) fn aside(self) -> Option<Self> {
         match self {
-            Self::LossNote | Self::Owner(_) | Self::Aside(..) => None,
+            Self::LossNote | Self::Processes | Self::Owner(_) | Self::Aside(..) => None,
             Self::Manifest(number) => Some(Self::Aside(FileKind::Manifest, number)),
             Self::Segment(number) => Some(Self::Aside(FileKind::Segment, number)),
             Self::Table(number) => Some(Self::Aside(FileKind::Table, number)),
@@ -72,7 +74,7 @@ impl FileName {
         let number = text.split_once('.')?.0.parse().unwrap_or(0);
         let names = [Self::Manifest(number), Self::Segment(number), Self::Table(number)];
         (names.into_iter().chain(names.into_iter().filter_map(Self::aside)))
-            .chain([Self::LossNote, Self::Owner(number)])
+            .chain([Self::LossNote, Self::Processes, Self::Owner(number)])
             .find(|name| name.to_string() == text)
     }
 }
@@ -81,6 +83,7 @@ impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::LossNote => write!(f, "loss.note"),
+            Self::Processes => write!(f, "processes.list"),
             Self::Owner(checksum) => write!(f, "{checksum:010}.owner"),
             Self::Aside(FileKind::Manifest, it) => write!(f, "{}.aside", Self::Manifest(it)),
             Self::Aside(FileKind::Segment, it) => write!(f, "{}.aside", Self::Segment(it)),

@@ -1,0 +1,47 @@
+//! The ids of the processes that have run on this folder.
+//!
+//! The list only spares its node a poll of its peers. So it has no checksum, since a damaged id is that of no process,
+//! and a failure to read or write it is no error.
+
+use std::io;
+
+use tagline_log::ProcessId;
+
+use super::{Disk, FileName, Store};
+
+/// The list keeps so many, the oldest first.
+const MAX_PROCESSES: usize = 512;
+const ID_BYTES: usize = size_of::<u64>();
+
+impl Store {
+    /// Adds `process` to the list as soon as the store [writes](Store::begin_writing), and returns those that came
+    /// before it. This blocks.
+    pub fn add_process(&mut self, process: ProcessId) -> Vec<ProcessId> {
+        let mut bytes = vec![0; MAX_PROCESSES * ID_BYTES];
+        let len = self.pages.disk.read(FileName::Processes, 0, &mut bytes).unwrap_or(0);
+        let ids = bytes[..len].as_chunks::<ID_BYTES>().0.iter();
+        let earlier = Vec::from_iter(ids.map(|id| ProcessId(u64::from_le_bytes(*id))));
+        let kept = &earlier[earlier.len().saturating_sub(MAX_PROCESSES - 1)..];
+        self.unsaved_processes = [kept, &[process]].concat();
+        if !self.is_read_only() {
+            self.save_processes();
+        }
+        earlier
+    }
+
+    pub(super) fn save_processes(&mut self) {
+        let processes = std::mem::take(&mut self.unsaved_processes);
+        if !processes.is_empty()
+            && let Err(error) = save(&*self.pages.disk, &processes)
+        {
+            tracing::warn!(%error, "the folder's list of processes could not be saved");
+        }
+    }
+}
+
+fn save(disk: &dyn Disk, processes: &[ProcessId]) -> io::Result<()> {
+    let bytes = Vec::from_iter(processes.iter().flat_map(|it| it.0.to_le_bytes()));
+    disk.write(FileName::Processes, 0, &bytes)?;
+    disk.sync(FileName::Processes)?;
+    if processes.len() == 1 { disk.sync_names() } else { Ok(()) }
+}
