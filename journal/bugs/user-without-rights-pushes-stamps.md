@@ -1,17 +1,13 @@
-# A user with no rights could push a shard's stamps an hour ahead
+# A user could push a shard's stamps an hour ahead
 
-**Cause.** A reader of several shards asks the quiet ones to advance their stamps, and any user was allowed to. No harm was seen to follow.
+**Cause.** A reader of several shards asks the quiet ones to advance their stamps, and any user was allowed to, by up to an hour. That seemed harmless until adjustments came to be [judged by their positions](../reviews/staged-indexes-and-refund-order.md).
+A push then let timing decide a refund that is too large.
 
-**Fix.** A user who may read nothing is refused (`security/src/authorizer.rs`). A reader keeps the right, up to an hour ahead, since it could otherwise wait for ever for a quiet shard whose clock is behind another's. Stamps only order records: retention, watermarks and searches by time go by other clocks.
+**Fix.** A user who may read nothing is refused (`security/src/authorizer.rs`). A reader's push waits in the node until the stamp is at most 1.8 s ahead of the clock, or one of that node's shards has reached it (`node/src/user_pushes.rs`).
+The second bound has no slack, so a reader cannot raise it step by step. Members of the cluster are exempt.
 
-**Test.** `a_user_who_may_read_nothing_cannot_push_stamps_ahead`, in the same file.
+**Options.** A shorter horizon in the authorizer would leave an honest reader waiting for ever, since it does not repeat a request that was cut short. Nodes could tell each other their highest stamps, which would help only after wrong clocks.
 
-**What stays open.** A node cannot tell whether another shard has really reached the stamp that a reader names. It would have to ask every shard, or stamps would have to be signed, and neither was tried.
-A shorter horizon would only make honest readers wait. The expected failure is `known_issue_a_reader_can_push_stamps_ahead_of_every_shard`.
+**Tests.** `a_user_who_may_read_nothing_cannot_push_stamps_ahead` in the authorizer, and `a_reader_that_asks_for_a_stamp_far_ahead_waits_until_that_is_nearly_due` in `crates/tagline/tests/security/native.rs`.
 
-**Cost.** None.
-
-**The argument was checked** by a separate review, and does not show that no fix exists. Nodes could tell each other their highest stamp, and refuse a push beyond the highest that they have heard. The cap must have no slack, or a reader raises it step by step.
-An honest reader of a quiet shard would then wait for that news, on the path of every job's latency, and for ever across a cut between two nodes. It was not built, since a push has no known harm.
-
-Since adjustments are judged by their positions, a push is [no longer harmless](../reviews/staged-indexes-and-refund-order.md): by reading, it lets timing decide a refund that is too large.
+**Cost.** After clocks were ahead, a user's read of several shards may wait for a node that has no replica of the shard which is furthest ahead, until the clocks or a job have taken its shards there.

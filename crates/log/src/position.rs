@@ -4,6 +4,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,13 @@ impl ShardId {
     /// The highest shard that a [`Tag`](crate::Tag) can name.
     pub const MAX: Self = Self((1 << 12) - 1);
 }
+
+/// While the nodes' clocks are right, no [`Stamp`] is further ahead of them than this, however often leaders change.
+/// So a record is never ordered after one of another shard that was sent this much later.
+pub const MAX_STAMP_LEAD: Duration = Duration::from_secs(2);
+/// How far ahead of its clock a leader reserves stamps for its promises, and a user's reader may push them. The rest
+/// of [`MAX_STAMP_LEAD`] is for the differences between clocks, and for a backup's cut.
+pub const RESERVED_STAMP_LEAD: Duration = Duration::from_millis(1800);
 
 /// Hybrid logical time: close to nanoseconds since the Unix epoch, but above everything that the
 /// shard stamped before and everything that the record's writer had seen.

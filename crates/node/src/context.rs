@@ -175,6 +175,11 @@ impl Context {
         own.or_else(|| Some(self.peers.get(&node)?.vitals)).unwrap_or_default().fitness
     }
 
+    /// Whether a peer last said that it is about to stop.
+    pub fn is_stopping(&self, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|it| it.vitals.is_stopping)
+    }
+
     /// Whether a peer last said that its disk does not answer a read.
     pub fn has_hung_read(&self, peer: NodeId) -> bool {
         self.peers.get(&peer).is_some_and(|it| it.vitals.has_hung_read)
@@ -276,6 +281,7 @@ impl Context {
         if self.ticks < self.shuns_lead_until {
             // Otherwise a node that lingers before it stops would be handed the lead again.
             vitals.fitness = vitals.fitness.max(Fitness::OnProbation);
+            vitals.is_stopping = self.topology.format() >= 23;
         }
         let losses = self.peers.get_mut(&to).map_or(0, |it| std::mem::take(&mut it.untold_losses));
         let (recoveries, raised_format) = (self.recoveries.digest(), self.topology.raised_format);

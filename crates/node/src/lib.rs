@@ -24,6 +24,7 @@ mod replica;
 mod requests;
 mod sync_gathering;
 mod tuning;
+mod user_pushes;
 
 pub use backup::cold_copy::{CopiedDirectory, CopiedReplica};
 pub use backup::restored_directory::RestoredDirectory;
@@ -99,6 +100,7 @@ pub struct Node {
     /// See [`NodeStatus::process`].
     process: u64,
     ends_questions: read_index::EndsQuestions,
+    held_nudges: user_pushes::HeldNudges,
     /// Whether this process has found that it went back in time.
     was_rewound: bool,
     /// Whether a recovery has given up its disk, so that it is about to be stopped.
@@ -183,6 +185,7 @@ impl Node {
             // The other half is the salt, which no client may learn.
             process: seed >> 32,
             ends_questions: Vec::new(),
+            held_nudges: BTreeMap::new(),
             was_rewound: false,
             is_given_up: false,
             unheeded_topology: None,
@@ -192,9 +195,6 @@ impl Node {
         Ok(node)
     }
 
-    /// The newest topology that the node has.
-    pub fn topology(&self) -> &Topology {
-        &self.context.topology
     /// Gives the id by which peers will know this process, and returns what it knows of processes at first.
     /// Call it once. It may block.
     pub fn begin_process(&mut self, process: ProcessId) -> PeerProcesses {
@@ -202,6 +202,9 @@ impl Node {
         PeerProcesses::new(self.context.me, process).after(earlier)
     }
 
+    /// The newest topology that the node has.
+    pub fn topology(&self) -> &Topology {
+        &self.context.topology
     }
 
     /// Takes its owner's `topology` if it is newer, and works towards it.
@@ -341,6 +344,7 @@ impl Node {
         if !cx.store.is_read_only() {
             self.delete_moved_replicas();
         }
+        self.release_nudges();
         self.tick_recoveries();
     }
 

@@ -56,11 +56,7 @@ impl Node {
             }
             Request::Nudge(id, stamp) => {
                 self.check_stamp(stamp)?;
-                if let Some(replica) =
-                    self.shard_of(asker(id)).and_then(|it| self.replicas.get_mut(&it))
-                {
-                    replica.nudge(asker(id), stamp, &self.context);
-                }
+                self.nudge(asker(id), stamp);
             }
             Request::Unsubscribe(id) => {
                 self.context.push_limiter.forget_subscription(connection, id);
@@ -192,7 +188,13 @@ impl Node {
         Ok(())
     }
 
-    fn shard_of(&self, subscription: ClientRequest) -> Option<ShardId> {
+    pub(crate) fn nudge(&mut self, asker: ClientRequest, stamp: Stamp) {
+        if let Some(replica) = self.shard_of(asker).and_then(|it| self.replicas.get_mut(&it)) {
+            replica.nudge(asker, stamp, &self.context);
+        }
+    }
+
+    pub(crate) fn shard_of(&self, subscription: ClientRequest) -> Option<ShardId> {
         let connection = self.context.connections.get(&subscription.connection)?;
         connection.subscriptions.get(&subscription.id).map(|&(shard, _)| shard)
     }

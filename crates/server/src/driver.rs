@@ -245,11 +245,16 @@ impl Driver {
             DriverEvent::LocalClient(client) => self.welcome_local(client),
             DriverEvent::Requests(connection, requests) => {
                 let Some(client) = self.clients.get(&connection) else { return };
+                let handle = if client.is_visitor {
+                    Node::handle_user_request
+                } else {
+                    Node::handle_request
+                };
                 let outcome = requests.into_iter().try_for_each(|request| {
                     if let Request::Subscribe(_, wish) = &request {
                         self.uncounted_bytes += subscription_bytes(1, wish.tags.len());
                     }
-                    self.node.handle_request(connection, request)
+                    handle(&mut self.node, connection, request)
                 });
                 if let Err(reason) = outcome {
                     tracing::warn!(from = client.from, %reason, "closed a connection");

@@ -11,7 +11,8 @@ use tagline_log::{
 use super::Setback;
 use crate::BackupError;
 
-/// How far ahead of every shard the first attempt puts its cut. The shards' stamps jump by this.
+/// How far ahead of every shard the first attempt puts its cut. The shards' stamps jump by this. A later
+/// attempt waits for the rest of its lead to pass, so that stamps stay within [`tagline_log::MAX_STAMP_LEAD`].
 const LEAD: Duration = Duration::from_millis(100);
 /// How long the first attempt may keep the shards waiting.
 const TIMEOUT: Duration = Duration::from_millis(400);
@@ -35,6 +36,8 @@ pub(super) struct Cut {
     /// What [`LEAD`] and [`TIMEOUT`] are multiplied by.
     scale: u32,
     deadline: Option<Duration>,
+    /// The next round begins no earlier.
+    next_round_at: Duration,
     lease: Duration,
 }
 
@@ -70,6 +73,7 @@ impl Cut {
             calls: BTreeMap::new(),
             scale: 1 << failures.min(MAX_DOUBLINGS),
             deadline: None,
+            next_round_at: Duration::ZERO,
             lease,
         };
         cut.call_all(session, |_| Command::Backup((id, BackupStep::End)));
@@ -122,7 +126,7 @@ impl Cut {
             if self.deadline.is_some_and(|deadline| now > deadline) {
                 return Err(Setback::NewCut(format!("shard {shard} did not answer in time")));
             }
-        } else {
+        } else if now >= self.next_round_at {
             self.begin_next_round(session, now);
         }
         Ok(())
@@ -142,7 +146,7 @@ impl Cut {
             Round::Prepare => {
                 let highest = self.shards.values().map(|lease| lease.prepared).max();
                 let cut = highest.unwrap_or_default().plus((LEAD * self.scale).as_nanos() as u64);
-                self.stamp = cut;
+                (self.stamp, self.next_round_at) = (cut, now + LEAD * (self.scale - 1));
                 self.call_all(session, |&Lease { prepared, .. }| {
                     Command::Backup((id, BackupStep::SetCut { prepared, cut }))
                 });

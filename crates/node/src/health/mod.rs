@@ -131,6 +131,9 @@ pub(crate) struct HealthReport {
     /// Of the better half of its links.
     #[serde(with = "tagline_log::FieldSince::<22>")]
     round_trip_ms: u16,
+    /// Whether it is about to stop, and so must not be handed any lead.
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    pub is_stopping: bool,
 }
 
 /// For how long a node stays sick after its symptom was last seen.

@@ -1,16 +1,20 @@
 //! The time at which records are logged never goes back within a shard, except to a time that an
-//! operator has accepted. While at most one clock is far off, it is also close to the truth.
+//! operator has accepted. While at most one clock is far off, it is also close to the truth, and no stamp
+//! is more than [`MAX_STAMP_LEAD`] ahead of the good clocks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tagline_log::{Command, MAX_STAMP_LEAD, Operation};
+
 use super::evidence::sightings;
 use super::{Evidence, Verdict, require};
-use crate::history::{Acceptance, Fate, Sent};
+use crate::history::{Acceptance, Call, Fate, Sent};
 use crate::world::EPOCH;
 
 /// Good clocks are within a second of the truth, and news of them can be some seconds old.
 const TOLERANCE: Duration = Duration::from_secs(10);
+const GOOD_CLOCK_ERROR: Duration = Duration::from_secs(1);
 const GOOD_CLOCKS_APART_MS: u64 = 2000;
 
 /// When a record was logged by its shard's clock, and between which true times it was stored.
@@ -31,6 +35,8 @@ impl Logging {
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let (history, mut timelines) = (evidence.history, BTreeMap::<_, BTreeMap<_, _>>::new());
+    let is_push = |it: &Call| matches!(it.operation, Operation::Command(Command::Advance(_)));
+    let has_free_stamps = history.clocks_were_wild || history.calls.iter().any(is_push);
     for (_, id, slice) in sightings(history) {
         let (sent, logged) = (&history[id], Duration::from_millis(slice.mark.logged_ms));
         let timeline = timelines.entry(slice.shard).or_default();
@@ -41,6 +47,13 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             "{id:?} was sent at {:?}, and logged at {logged:?}",
             EPOCH + sent.sent
         );
+        if let Some(stored_by) = sent.settled.filter(|_| sent.fate != Fate::Unknown) {
+            let lead = Duration::from_nanos(slice.mark.stamp.0).saturating_sub(EPOCH + stored_by);
+            require!(
+                has_free_stamps || lead <= MAX_STAMP_LEAD + GOOD_CLOCK_ERROR,
+                "the stamp of {id:?} was {lead:?} ahead when it was acknowledged, at {stored_by:?}"
+            );
+        }
     }
     for (shard, timeline) in timelines {
         let accepted = history.accepted_clocks.iter().filter(|it| it.0 == shard);

@@ -105,6 +105,23 @@ async fn not_even_an_administrator_can_act_as_a_member_or_see_a_hash() {
     assert_eq!(files, Err(String::new()), "the password is on the disk");
 }
 
+#[tokio::test]
+async fn a_reader_that_asks_for_a_stamp_far_ahead_waits_until_that_is_nearly_due() {
+    let rig = Harness::start(1, 0);
+    let ann = log_in(&rig, "ann").await;
+    let tag = ann.catalog().await.unwrap().streams["ads.clicks"].tag(0).unwrap();
+    let ahead = |lead: std::time::Duration| {
+        Stamp((std::time::UNIX_EPOCH.elapsed().unwrap() + lead).as_nanos() as u64)
+    };
+    for source in [Source::Leader, Source::AnyReplica] {
+        let through = ahead(2 * MAX_STAMP_LEAD);
+        let spec = ReadSpec { through: Some(through), source, ..ReadSpec::new([tag]) };
+        let mut reader = ann.client().reader(spec);
+        while reader.next().await.unwrap().is_some() {}
+        assert!(through <= ahead(MAX_STAMP_LEAD), "stamps went where no shard had been");
+    }
+}
+
 /// The first bytes of a node that wants to send Raft's messages.
 fn peers_hello(login: Option<Bytes>) -> Vec<u8> {
     let hello = (None::<()>, Some((NodeId(2), Some(Route::Live), 1u64, "")), login);

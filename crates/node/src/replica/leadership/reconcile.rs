@@ -131,6 +131,7 @@ impl Leadership {
             log.state.members.new_group().contains(&node)
                 && self.streak(node) >= needed
                 && cx.fitness(node) <= least_fit
+                && !cx.is_stopping(node)
                 && (must_leave || !cx.has_hung_read(node))
                 && (must_leave || is_sick || !self.copies.is_backfilling(node))
                 && (must_leave || is_sick || is_lacking || suits(cx.space_of(node)))
@@ -143,7 +144,7 @@ impl Leadership {
     fn choose_successor(&self, log: &ReplicatedLog, cx: &Context) -> Option<NodeId> {
         let new = log.state.members.new_group();
         let able =
-            new.iter().copied().filter(|&node| self.streak(node) > 0);
+            new.iter().copied().filter(|&node| self.streak(node) > 0 && !cx.is_stopping(node));
         let transfer_target = able.min_by_key(|&node| cx.fitness(node));
         transfer_target.filter(|_| !new.contains(&cx.me) && !log.raft.raft.has_pending_conf())
     }

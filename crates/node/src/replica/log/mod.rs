@@ -9,7 +9,7 @@ mod membership;
 use raft::eraftpb::{self, Entry, MessageType};
 use raft::{RawNode, StateRole};
 use tagline_log::shard::ShardState;
-use tagline_log::{DiskId, LogEnd, NodeId, ShardId, StoredSnapshot};
+use tagline_log::{DiskId, LogEnd, NodeId, ShardId, Stamp, StoredSnapshot};
 use tagline_store::{DurableRaftState, WriteSeq};
 
 pub(crate) use self::halted::Halted;
@@ -35,6 +35,14 @@ pub(crate) struct ReplicatedLog {
 }
 
 impl ReplicatedLog {
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn last_stamp(&self) -> Stamp {
+        self.state.last_stamp
+    }
+
     pub fn term(&self) -> u64 {
         self.raft.raft.term
     }

@@ -11,8 +11,8 @@ use tagline_log::phases::Phase;
 use tagline_log::shard::{Proposal, ShardState};
 use tagline_log::transaction::{MAX_NAME_BYTES, SlotStep};
 use tagline_log::{
-    Answer, Command, FORMAT, Failure, Intake, NodeId, Operation, PublishItem, Query, Refusal,
-    ShardId, Stamp,
+    Answer, Command, FORMAT, Failure, Intake, NodeId, Operation, PublishItem, Query,
+    RESERVED_STAMP_LEAD, Refusal, ShardId, Stamp,
 };
 use tagline_store::DiskSpace;
 
@@ -29,8 +29,8 @@ use crate::replica::disk_full::awaited_input::{AwaitedInput, LeftOut};
 use crate::replica::disk_full::fullness;
 use crate::tuning::Tuning;
 
-/// How far above its promises a leader puts the ceiling. It raises it again halfway there.
-const CEILING_MARGIN: u64 = 2_000_000_000;
+/// How far the ceiling is above a promise that is further ahead of the clock than [`RESERVED_STAMP_LEAD`].
+const LEAST_CEILING_MARGIN_NS: u64 = 1_000_000;
 /// An entry takes no more operations once its queries describe so many tags. They are answered in one
 /// step, in which the leader sends no heartbeat.
 const MAX_DESCRIBED_TAGS: usize = 10_000;
@@ -330,11 +330,17 @@ impl Proposer {
     }
 
     /// Sees to it that the frontier reaches `stamp`.
+    ///
+    /// The next leader starts at the ceiling, and readers then ask all shards for that stamp. So the ceiling is measured
+    /// from the clock, lest each election add to the last: see [`MAX_STAMP_LEAD`](tagline_log::MAX_STAMP_LEAD).
     pub fn promise(&mut self, stamp: Stamp, state: &ShardState, cx: &Context) {
         let now = self.clock_reader.stamp(self.shard, &state.clock, cx);
         self.promised = self.promised.max(stamp).max(now);
-        if self.promised.plus(CEILING_MARGIN / 2) > self.wanted_ceiling {
-            self.wanted_ceiling = self.promised.plus(CEILING_MARGIN);
+        let reserved = now.plus(RESERVED_STAMP_LEAD.as_nanos() as u64);
+        let ceiling = reserved.max(self.promised.plus(LEAST_CEILING_MARGIN_NS));
+        // It is raised when half of the room is left, so that readers seldom wait for that commit.
+        if self.promised.plus((ceiling.0 - self.promised.0) / 2) > self.wanted_ceiling {
+            self.wanted_ceiling = ceiling;
         }
     }
 
