@@ -67,11 +67,6 @@ impl Graph {
         self.stores.iter_mut().rfind(|it| it.name == name).expect("a host is made first")
     }
 
-    /// Whether any of its stores may have an archive.
-    pub fn has_archives(&self) -> bool {
-        !self.archives.is_empty()
-    }
-
     pub(crate) fn annexes(&self) -> impl Iterator<Item = &Annex> {
         self.stores.iter().flat_map(|it| &it.annexes)
     }

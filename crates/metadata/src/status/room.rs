@@ -12,7 +12,7 @@ use tagline_log::NodeId;
 
 use super::inputs::span;
 use super::{JobStatus, NodeStatus, ShardStatus, Status, TaskStatus};
-use crate::Reach;
+use crate::{Reach, TaskReport};
 
 /// There is a forecast for each node of whose disk the job's state takes at least one part in this many.
 const TELLING_SHARE: u64 = 8;
@@ -22,7 +22,8 @@ const FITTING_SHARE: f64 = 0.875;
 const ADVISED_SHARE: f64 = 0.75;
 /// A changelog takes up to this much of the disk for each byte of state.
 const LOG_OVERHEAD: f64 = 1.5;
-/// A move of state copies the archives twice, into shuffled entries and then into changelogs, before it frees them.
+/// A move writes the state into shuffled entries, then into changelogs, and its keys once more to remove them. It frees
+/// nothing until it has ended.
 const MOVE_FACTOR: u64 = 3;
 /// Entries are dropped somewhat after their time. Beyond an eighth and this, it is a watermark that holds them.
 const DROP_DELAY_MS: u64 = 30_000;
@@ -130,12 +131,15 @@ impl Status {
     /// Why the disks cannot take a move of this job's state to other partitions, if they cannot. Nothing can be given up
     /// during a move, so one that filled the disks would never end.
     pub fn lack_of_room_to_move(&self, job: &str) -> Option<String> {
-        let by_node = reaches_by_node(self.tasks.iter().filter(|it| it.job == job), &self.shards);
+        let tasks = self.tasks.iter().filter(|it| it.job == job);
+        let by_node = by_node(tasks, &self.shards, |it| Some(bytes_to_move(&it.report)));
         let mut nodes = self.nodes.iter().filter(|node| node.up);
-        nodes.find_map(|node| lack_of_room_to_move(job, node, by_node.get(&NodeId(node.id))?))
+        nodes.find_map(|node| {
+            lack_of_room_to_move(job, node, by_node.get(&NodeId(node.id))?.iter().sum())
+        })
     }
 
-    /// Whether the disks could take such a move even if all that they hold were the job's archives.
+    /// Whether the disks could take such a move even if all that they hold were the job's state.
     pub fn has_room_for_any_move(&self) -> bool {
         self.nodes.iter().all(|node| node.disk_bytes * MOVE_FACTOR <= node.room_bytes)
     }
@@ -147,7 +151,7 @@ impl Status {
             let tasks = self.tasks.iter().filter(|task| task.job == job.name);
             let reaches = tasks.clone().filter_map(|task| task.report.reach);
             let Some(oldest) = reaches.clone().max_by_key(|it| it.oldest_ms) else { continue };
-            let by_node = reaches_by_node(tasks, &self.shards);
+            let by_node = by_node(tasks, &self.shards, |it| it.report.reach);
             let forecast = |node| Forecast::new(node, by_node.get(&NodeId(node.id))?);
             let forecasts = Vec::from_iter(self.nodes.iter().filter_map(forecast));
             let worst = forecasts.iter().min_by_key(|it| it.fitting_ms());
@@ -174,11 +178,14 @@ impl Status {
     }
 }
 
-/// `tasks` are those of the job whose changelogs the node has.
-fn lack_of_room_to_move(job: &str, node: &NodeStatus, tasks: &[Reach]) -> Option<String> {
-    let spare_bytes: u64 = tasks.iter().map(|it| it.spare_bytes).sum();
-    let (id, [needed, room]) =
-        (node.id, [spare_bytes * MOVE_FACTOR, node.room_bytes].map(ByteSize));
+/// All of a task's state, with its archives.
+fn bytes_to_move(report: &TaskReport) -> u64 {
+    report.reach.map_or(0, |it| it.promised_bytes + it.spare_bytes).max(report.state_bytes)
+}
+
+/// `bytes` is the state of the job's tasks whose changelogs the node has.
+fn lack_of_room_to_move(job: &str, node: &NodeStatus, bytes: u64) -> Option<String> {
+    let (id, [needed, room]) = (node.id, [bytes * MOVE_FACTOR, node.room_bytes].map(ByteSize));
     (needed > room).then(|| {
         format!(
             "moving its state needs {needed} on node {id}, which has room for {room}. Add disk \
@@ -188,16 +195,17 @@ fn lack_of_room_to_move(job: &str, node: &NodeStatus, tasks: &[Reach]) -> Option
     })
 }
 
-/// The reach of each of these tasks, under every node that has its changelog.
-fn reaches_by_node<'a>(
+/// A figure of each of these tasks, under every node that has its changelog.
+fn by_node<'a, T>(
     tasks: impl Iterator<Item = &'a TaskStatus>,
     shards: &[ShardStatus],
-) -> BTreeMap<NodeId, Vec<Reach>> {
+    figure: impl Fn(&TaskStatus) -> Option<T>,
+) -> BTreeMap<NodeId, Vec<T>> {
     let replicas = BTreeMap::from_iter(shards.iter().map(|shard| (shard.id, &shard.replicas)));
     let mut by_node = BTreeMap::<_, Vec<_>>::new();
     for task in tasks {
         for &node in replicas.get(&task.shard).copied().into_iter().flatten() {
-            by_node.entry(node).or_default().extend(task.report.reach);
+            by_node.entry(node).or_default().extend(figure(task));
         }
     }
     by_node
@@ -252,10 +260,13 @@ mod tests {
     }
 
     #[test]
-    fn a_move_needs_room_for_three_times_what_is_held_beyond_the_promise() {
-        let tasks = [Reach { spare_bytes: 1 << 30, ..Reach::default() }; 2];
+    fn a_move_needs_room_for_three_times_all_of_the_state() {
+        let reach = Reach { promised_bytes: 1 << 30, spare_bytes: 1 << 30, ..Reach::default() };
+        let [archived, plain] = [(Some(reach), 1 << 30), (None, 2 << 30)]
+            .map(|(reach, state_bytes)| TaskReport { reach, state_bytes, ..TaskReport::default() });
+        assert_eq!([&archived, &plain].map(bytes_to_move), [2 << 30; 2]);
         let [fits, lack] =
-            [6, 5].map(|gb| lack_of_room_to_move("billing", &node(0, gb << 30), &tasks));
+            [6, 5].map(|gb| lack_of_room_to_move("billing", &node(0, gb << 30), 2 << 30));
         assert_eq!(fits, None);
         assert!(lack.is_some_and(|it| it.contains("needs 6.0 GiB on node 1")));
     }

@@ -55,7 +55,7 @@ impl RescaleArgs {
         if let Some(edit) = rescaling.edit {
             catalog.judge(&edit)?;
             if rescaling.moves_state {
-                check_room_to_move(admin, job, definitions).await?;
+                check_room_to_move(admin, job).await?;
             }
             stages.extend(rescaling.stages.iter().map(|stage| format!("\n  {stage}")));
             stages.extend(
@@ -120,18 +120,9 @@ async fn cancel(admin: &Admin, job: &Job) -> anyhow::Result<String> {
     Ok(format!("the {noun} is off, and {name} keeps its {} tasks", rescale.from.plan.tasks.len()))
 }
 
-/// Fails if the disks may lack the room to move the job's archives. Only its running tasks know how large those are.
-async fn check_room_to_move(
-    admin: &Admin,
-    job: &Job,
-    definitions: &[Definition],
-) -> anyhow::Result<()> {
-    let (name, release) = (&job.plan.name, &job.plan.release);
-    let definition = Definition::find(definitions, &release.code.kind, Some(release.code.version));
-    if !definition.and_then(|it| it.build(&release.params).ok()).is_some_and(|it| it.has_archives())
-    {
-        return Ok(());
-    }
+/// Fails if the disks may lack the room to move the job's state. Only its running tasks know how large that is.
+async fn check_room_to_move(admin: &Admin, job: &Job) -> anyhow::Result<()> {
+    let name = &job.plan.name;
     let status = admin.status().await;
     if let Some(lack) = status.lack_of_room_to_move(name) {
         bail!("nothing was changed in {name}, since {lack}");
