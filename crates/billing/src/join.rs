@@ -1,6 +1,7 @@
 //! Rules 1 and 2: each click is charged to its impression, or is unbilled for a reason.
 
 mod explain;
+mod find;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -13,13 +14,14 @@ use tagline_stream::{
 use crate::carry::Forwarded;
 use crate::events::{Click, Id, Impression};
 use crate::grace::Grace;
-use crate::held::{ChargeFlag, Held, pack};
+use crate::held::{Held, pack};
 use crate::old_floors::OldFloors;
 use crate::outcomes::{Billable, Cause, Match, Outcome, Reason, Unbilled};
 use crate::pending::{Second, second_of};
 use crate::room::{RoomPolicy, WhenFull};
 use crate::version::Version;
 use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
+use find::{Found, Place};
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
 const RELEASE_CLICKS: usize = 256;
@@ -60,6 +62,8 @@ pub struct Join<V: Version> {
     releases: Chores<Id>,
     room: Option<RoomPolicy>,
     has_adjustments: bool,
+    /// Whether, in the move that is under way, each id's state comes from one partition, and so needs no merging.
+    pub moves_whole_ids: bool,
 }
 
 impl<V: Version> Join<V> {
@@ -73,6 +77,9 @@ impl<V: Version> Join<V> {
         let mut held = state.expiring_once("impressions", limits.attribution);
         if V::REMEMBERS {
             held = state.archived(held, grace.promised());
+            if grace != Grace::Auto {
+                held = held.kept_for(0);
+            }
         }
         let (old_floors, waiting) = (OldFloors::new(state), WaitingClicks::new(state));
         let deadlines = match V::REMEMBERS {
@@ -92,6 +99,7 @@ impl<V: Version> Join<V> {
             releases: state.chores("unfinished releases"),
             room: limits.when_full.map(|it| RoomPolicy::new(it, limits.attribution, grace)),
             has_adjustments: limits.has_adjustments,
+            moves_whole_ids: false,
             charges: V::REMEMBERS
                 .then(|| state.archived_once_with_notes("charges").without_read_back()),
         }
@@ -118,22 +126,27 @@ impl<V: Version> Join<V> {
     fn on_impression(&mut self, id: &Id, impression: V::Impression, out: &mut Out<'_, Outcome>) {
         let ((impression, carried), key, ts) = (impression.split(), pack(id), out.time());
         let expiry = self.expiry(ts);
-        if let Some((first, its_expiry)) = self.held.get_held(&key) {
+        let earlier = self.find_indexed(&key);
+        if let Some(first) = earlier.as_ref().filter(|it| it.place == Place::Young) {
             // Rule 2: it may have been sent again with its click, which must still find it.
-            if V::REMEMBERS && its_expiry == expiry {
-                self.held.insert_capped(&key, &first, expiry, Time::MIN);
+            if V::REMEMBERS && first.expiry == expiry {
+                self.held.insert_capped(&key, &first.held, expiry, Time::MIN);
             }
             return;
         }
-        let novelty = self.novelty(&key, &impression, ts);
+        let novelty = self.novelty(&key, &impression, ts, earlier.as_ref().map(|it| it.expiry));
         if novelty == Novelty::TooOld {
             return self.waiting.note_impression(id, self.click_times(expiry), true);
+        }
+        // Rule 1: an id that is used again without end keeps its first.
+        if earlier.is_some_and(|old| old.expiry != expiry) && !self.held.archive_now(&key) {
+            return;
         }
         let Impression { advertiser, cpc, steady, .. } = impression;
         let mut held = Held::new(&advertiser, cpc, novelty == Novelty::Seen, carried);
         self.second(out).inspect(|&second| held.note_logged(second, ts));
         if self.waiting.has_any(id) {
-            self.match_waiting(id, &mut held, expiry, steady, out);
+            held = self.match_waiting(id, (held, expiry), steady, out);
         }
         self.held.insert_capped(&key, &held, expiry, self.expiry(steady));
     }
@@ -144,18 +157,27 @@ impl<V: Version> Join<V> {
         (V::REMEMBERS && self.has_adjustments).then(|| second_of(out.position()))
     }
 
-    /// Rules 1 and 6: whether an impression that is not held was charged before it was dropped.
+    /// Rules 1 and 6: whether an impression that repeats no young one was charged before. `old` is the expiry of an old
+    /// one with its id, if the index has one.
     #[inline]
-    fn novelty(&mut self, key: &Packed, impression: &Impression, ts: Time) -> Novelty {
+    fn novelty(
+        &mut self,
+        key: &Packed,
+        impression: &Impression,
+        ts: Time,
+        old: Option<Time>,
+    ) -> Novelty {
         if self.old_floors.cover(impression, self.expiry(ts)) {
             return Novelty::TooOld;
-        } else if ts > self.latest_repeat() {
+        } else if ts > self.latest_repeat() && old.is_none() {
             return Novelty::New;
         }
         let (tolerance, charges) = (self.tolerance(), self.charges.as_mut());
         match charges.map_or(Novelty::TooOld, |it| it.check_within(key, ts, tolerance)) {
-            // Had it come before, it would still be held.
-            Novelty::TooOld if ts > self.latest_dropped() => Novelty::New,
+            // Had it come before, the index would still have it.
+            Novelty::TooOld if ts > self.latest_dropped() && Some(self.expiry(ts)) > old => {
+                Novelty::New
+            }
             novelty => novelty,
         }
     }
@@ -183,25 +205,43 @@ impl<V: Version> Join<V> {
         self.latest_dropped().saturating_add(self.attribution + self.skew)
     }
 
-    /// Gives the waiting clicks that match this impression their outcomes. `logged` is the present time.
+    /// Gives the waiting clicks that match an impression which has just come their outcomes, and gives that back.
+    /// `logged` is the present time.
     pub fn match_waiting(
         &mut self,
         id: &Id,
-        held: &mut Held<V::Charged>,
-        expiry: Time,
+        (held, expiry): (Held<V::Charged>, Time),
         logged: Time,
         out: &mut Out<'_, Outcome>,
-    ) {
-        let (times, overdue) = (self.click_times(expiry), self.overdue());
-        if held.is_charged() {
+    ) -> Held<V::Charged> {
+        let (key, times, overdue) = (pack(id), self.click_times(expiry), self.overdue());
+        let mut found = Found { held, expiry, place: Place::Young };
+        if self.is_charged(&key, &found) {
+            found.held.mark_charged();
             self.waiting.mark_duplicates(id, times.clone(), overdue);
             self.release_and_rearm(id, out);
         } else if let Some(click) = self.waiting.charge_first(id, times.clone(), overdue) {
-            self.remember_charge(&pack(id), (expiry, Some(&click.click_id)), logged);
-            charge(id, (held, expiry - self.expiry_offset), click, out);
+            self.charge((id, &key), &mut found, (click, logged), out);
             self.release_and_rearm(id, out);
         }
         self.waiting.note_impression(id, times, false);
+        found.held
+    }
+
+    /// Charges a click to an impression that [has had no charge](Join::is_charged). The caller keeps its mark.
+    fn charge(
+        &mut self,
+        (id, key): (&Id, &Packed),
+        Found { held, expiry, .. }: &mut Found<V::Charged>,
+        (click, logged): (Waiting, Time),
+        out: &mut Out<'_, Outcome>,
+    ) {
+        self.remember_charge(key, (*expiry, Some(&click.click_id)), logged);
+        let (advertiser, amount) = (held.advertiser.text(), held.cpc);
+        let (carried, its_second) = held.charge(*expiry - self.expiry_offset);
+        let Waiting { click_id, ts, second, .. } = click;
+        let billable = Billable { click_id, impression_id: id.clone(), advertiser, amount, ts };
+        out.emit_at(ts, Either::Left(Match { billable, carried, second: second.max(its_second) }));
     }
 
     pub fn remember_charge(
@@ -223,7 +263,7 @@ impl<V: Version> Join<V> {
     /// Takes an id's first click, to go on waiting in another partition, which has not seen this one's impressions.
     pub fn take_click(&mut self, id: &Id) -> Option<Waiting> {
         let click = self.waiting.pop_if(id, |_| true)?;
-        let birth = self.deadlines.grace_from(click.deadline(self.skew), click.birth);
+        let birth = self.deadlines.birth_to_move(click.deadline(self.skew), click.birth);
         Some(Waiting { birth, ..click })
     }
 
@@ -237,17 +277,14 @@ impl<V: Version> Join<V> {
         let (birth, is_late) = (out.birth(), logged - ts > self.grace);
         let second = self.second(out);
         let mut click = Waiting { click_id, ts, reason, birth, is_late, cause: None, second };
-        let found = self.held.get_held(&key).or_else(|| self.find_archived(&key, ts));
-        let is_found = found.is_some();
-        match found.filter(|&(_, expiry)| self.click_times(expiry).contains(&ts)) {
-            Some((held, _)) if held.is_charged() => click.reason = Some(Reason::Duplicate),
-            Some((mut held, expiry)) => {
-                self.remember_charge(&key, (expiry, Some(&click.click_id)), logged);
-                charge(id, (&mut held, expiry - self.expiry_offset), click, out);
-                return self.held.insert_capped(&key, &held, expiry, Time::MIN);
+        match self.find(&key, ts) {
+            Some(found) if self.is_charged(&key, &found) => click.reason = Some(Reason::Duplicate),
+            Some(mut found) => {
+                self.charge((id, &key), &mut found, (click, logged), out);
+                return self.save_charged(&key, &found);
             }
             None => {
-                click.cause = Some(self.cause(ts, is_found));
+                click.cause = Some(self.cause(&key, ts));
                 self.deadlines.set(id, click.deadline(self.skew));
             }
         }
@@ -255,64 +292,23 @@ impl<V: Version> Join<V> {
         self.release(id, out);
     }
 
-    /// The archived impression that matches a click with this `ts`, if there is one.
-    fn find_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held<V::Charged>, Time)> {
-        let (mut held, expiry) = self.first_archived(key, ts)?;
-        // Rule 1: a repeat with another `ts` may have been charged since this was archived.
-        let (its_ts, tolerance) = (expiry - self.expiry_offset, self.tolerance());
-        let is_seen =
-            |it: &mut Once<_, _>| it.check_within(key, its_ts, tolerance) == Novelty::Seen;
-        if !held.is_charged() && self.charges.as_mut().is_some_and(is_seen) {
-            held.mark_charged();
-        }
-        Some((held, expiry))
-    }
-
-    /// The first of those, which counts as charged if any is. One that is charged late is archived a second time.
-    fn first_archived(&mut self, key: &Packed, ts: Time) -> Option<(Held<V::Charged>, Time)> {
-        let mut all = self.held.get_archived(key, self.matching_expiries(ts)).into_iter();
-        let (mut first, expiry) = all.next()?;
-        if all.any(|it| it.0.is_charged()) {
-            first.mark_charged();
-        }
-        Some((first, expiry))
-    }
-
-    /// Rule 1: the expiries of the impressions that match a click with this `ts`.
-    fn matching_expiries(&self, ts: Time) -> RangeInclusive<Time> {
-        self.expiry(ts) - self.attribution..=self.expiry(ts).saturating_add(self.skew)
-    }
-
-    #[cold]
-    fn prefetch_old_click(&mut self, key: &Packed, ts: Time) {
-        if self.held.get_held(key).is_none()
-            && self.held.prefetch_archived(key, self.matching_expiries(ts))
-            && let Some((held, expiry)) = self.first_archived(key, ts)
-            && !held.is_charged()
-        {
-            self.prefetch_charge(key, expiry - self.expiry_offset);
-        }
-    }
-
-    #[cold]
-    fn prefetch_charge(&mut self, key: &Packed, ts: Time) {
-        let tolerance = self.tolerance();
-        if let Some(charges) = &mut self.charges {
-            charges.prefetch(key);
-            charges.prefetch_archived(key, ts, tolerance);
-        }
-    }
-
-    /// Why a click that has just come matches nothing. `is_found` if an impression with its id is held.
-    fn cause(&mut self, ts: Time, is_found: bool) -> Cause {
-        let earliest_expiry = self.expiry((ts - self.attribution).max(0));
-        if is_found {
+    /// Why a click that has just come matches nothing.
+    fn cause(&mut self, key: &Packed, ts: Time) -> Cause {
+        if self.held.get_held(key).is_some() {
             Cause::OutsideAttribution
-        } else if earliest_expiry <= self.held.floor().max(self.old_floors.greatest()) {
+        } else if (ts - self.attribution).max(0) <= self.dropped_through() {
             Cause::Expired
         } else {
             Cause::NotSeen
         }
+    }
+
+    /// The latest `ts` of an impression that may have come and is not held, since it was dropped or [refused](Join::novelty).
+    fn dropped_through(&mut self) -> Time {
+        let dropped = self.held.floor().max(self.old_floors.greatest());
+        let refused =
+            self.charges.as_ref().map_or(Time::MIN, |it| it.floor().min(self.latest_dropped()));
+        dropped.saturating_sub(self.expiry_offset).max(refused)
     }
 
     /// Rule 1: the times of the clicks that match an impression with this expiry.
@@ -364,19 +360,6 @@ impl<V: Version> Join<V> {
     }
 }
 
-fn charge<C: ChargeFlag>(
-    id: &Id,
-    (held, its_ts): (&mut Held<C>, Time),
-    click: Waiting,
-    out: &mut Out<'_, Outcome>,
-) {
-    let (advertiser, amount) = (held.advertiser.text(), held.cpc);
-    let (carried, its_second) = held.charge(its_ts);
-    let Waiting { click_id, ts, second, .. } = click;
-    let billable = Billable { click_id, impression_id: id.clone(), advertiser, amount, ts };
-    out.emit_at(ts, Either::Left(Match { billable, carried, second: second.max(its_second) }));
-}
-
 impl<V: Version> Process for Join<V> {
     type Key = Id;
     type In = Either<V::Impression, Click>;
@@ -399,25 +382,25 @@ impl<V: Version> Process for Join<V> {
             }
             charges.prefetch_if(&key, |ts| match event {
                 Either::Left(_) => {
-                    ts <= latest_repeat || !are_clicks_here || self.waiting.has_any(id)
+                    ts <= latest_repeat
+                        || !are_clicks_here
+                        || self.waiting.has_any(id)
+                        || is_here && self.held.is_archivable(&key)
                 }
-                Either::Right(_) => {
-                    is_here && self.held.get_held(&key).is_some_and(|it| !it.0.is_charged())
-                }
+                Either::Right(_) => is_here && self.held.get_held(&key).is_some(),
             });
         }
     }
 
     #[inline]
     fn prefetch_archived(&mut self, id: &Id, event: &Self::In, ts: Time) {
+        let key = pack(id);
         match event {
-            Either::Left(_) if ts <= self.latest_repeat() => self.prefetch_charge(&pack(id), ts),
-            Either::Right(_)
-                if *self.matching_expiries(ts).start() <= self.held.latest_archived() =>
-            {
-                self.prefetch_old_click(&pack(id), ts);
+            Either::Left(_) if ts <= self.latest_repeat() || self.held.is_archivable(&key) => {
+                self.prefetch_charge(&key, ts);
             }
-            Either::Left(_) | Either::Right(_) => {}
+            Either::Left(_) => {}
+            Either::Right(_) => self.prefetch_click(&key, ts),
         }
     }
 

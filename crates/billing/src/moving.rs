@@ -38,6 +38,7 @@ pub enum Entry<C> {
         dropped: Time,
         forgotten: Time,
     },
+    /// An impression that keeps its age. An old one goes to the archive, where an id may have several.
     ArchivedImpression(Archived<Packed, Held<C>>),
     ArchivedCharge(Archived<Packed, ChargedBy>),
 }
@@ -48,6 +49,9 @@ impl<V: Version> Join<V> {
         let times = self.charges.as_mut().map(|it| it.take(&key));
         if let Some(times) = times.filter(|it| !it.is_empty()) {
             return Some(Entry::Charges { id: id.clone(), times });
+        } else if let Some(it) = self.moves_whole_ids.then(|| self.held.take(key.clone())).flatten()
+        {
+            return Some(Entry::ArchivedImpression(it));
         } else if let Some((held, expiry)) = self.held.get_held(&key) {
             self.held.remove(&key);
             return Some(Entry::Impression { key, held, expiry });
@@ -58,9 +62,9 @@ impl<V: Version> Join<V> {
     /// Has the clicks that wait meet an impression that was in another partition.
     fn match_moved(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         let key = pack(id);
-        let Some((mut held, expiry)) = self.held.get_held(&key) else { return };
+        let Some((held, expiry)) = self.held.get_held(&key) else { return };
         let was_charged = held.is_charged();
-        self.match_waiting(id, &mut held, expiry, Time::MIN, out);
+        let held = self.match_waiting(id, (held, expiry), Time::MIN, out);
         // `keys` comes to whatever is written meanwhile, so a write at every visit would never end.
         if held.is_charged() != was_charged {
             self.held.insert_capped(&key, &held, expiry, Time::MIN);
@@ -94,6 +98,7 @@ impl<V: Version> Movable for Join<V> {
         self.inherit_charges();
         // Where no charges are remembered a floor refuses impressions, so it must apply only to its partition's.
         let is_shared = V::REMEMBERS && placement != Placement::ByProducers;
+        self.moves_whole_ids = is_shared;
         let own_floor = if is_shared { Time::MIN } else { self.held.take_floor() };
         let old = self.old_floors.to_share(partition, placement, own_floor);
         let old = old.into_iter().map(|(partition, floor)| Entry::Floor { partition, floor });
@@ -131,13 +136,7 @@ impl<V: Version> Movable for Join<V> {
                 let charges = self.charges.as_mut().expect("version 2 has no such entries");
                 times.into_iter().for_each(|it| charges.insert_noted(&key, it, logged));
             }
-            Entry::ArchivedImpression(it) => {
-                let other =
-                    self.held.get_held(&it.key).map(|(other, expiry)| (other.is_charged(), expiry));
-                if other <= Some((it.value.is_charged(), it.expiry)) {
-                    self.held.insert_archived(&it, self.expiry(logged));
-                }
-            }
+            Entry::ArchivedImpression(it) => self.held.insert_archived(&it, self.expiry(logged)),
             Entry::ArchivedCharge(it) => {
                 self.charges
                     .as_mut()

@@ -7,7 +7,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{Birth, Keys, Queues, State, Table, Time};
+use tagline_stream::{Birth, ClusterFormat, Keys, Queues, State, Table, Time};
 
 use crate::click_queues::ClickQueues;
 use crate::events::Id;
@@ -17,6 +17,8 @@ use crate::version::Version;
 
 /// A queue is searched as a tree, in which each node covers this many clicks or smaller nodes.
 const FANOUT: u64 = 64;
+/// Workers of earlier formats would not keep the counts of charged clicks up to date.
+const COUNTING_FORMAT: u32 = 23;
 
 /// A click that has had no `unbilled` row.
 #[derive(Clone, Serialize, Deserialize)]
@@ -159,6 +161,9 @@ pub struct WaitingClicks<V: Version> {
     /// The rest of that gap. Version 2 does without, since an id's impressions only rise in time there.
     passed: Option<Table<(Id, Node), Passed>>,
     sightings: Option<Table<Id, Sighting>>,
+    /// How many of each id's places are those of charged clicks.
+    charged_places: Table<(Id, ()), u64>,
+    format: ClusterFormat,
 }
 
 impl<V: Version> WaitingClicks<V> {
@@ -169,11 +174,22 @@ impl<V: Version> WaitingClicks<V> {
             gap_ends: state.table("earliest waiting clicks"),
             passed: V::REMEMBERS.then(|| state.table("passed waiting clicks")),
             sightings: V::REMEMBERS.then(|| state.table("impressions that found clicks")),
+            charged_places: state.annexed_table("earliest waiting clicks"),
+            format: state.cluster_format(),
         }
     }
 
     pub fn push(&mut self, id: &Id, click: Waiting) {
+        if click.reason.is_none() {
+            self.count_charged_place(id);
+        }
         self.clicks.push(id, click);
+    }
+
+    fn count_charged_place(&mut self, id: &Id) {
+        if self.format.has(COUNTING_FORMAT) {
+            *self.charged_places.entry(&(id.clone(), ())) += 1;
+        }
     }
 
     /// Announces that the id's clicks are about to be used, and says whether they can be at once.
@@ -194,19 +210,21 @@ impl<V: Version> WaitingClicks<V> {
         self.clicks.numbers(id).next().map(|number| self.get(id, number))
     }
 
-    /// How many places the id's queue has, and its first clicks with their reasons and causes so far.
+    /// How many of the id's clicks have had no outcome, and the first of those with their reasons and causes so far.
     pub fn list(&mut self, id: &Id, most: usize) -> (u64, Vec<Waiting>) {
-        let numbers = self.clicks.numbers(id);
-        let count = numbers.end - numbers.start;
-        let clicks = numbers.take(most).map(|number| {
+        let (numbers, mut clicks, mut charged) = (self.clicks.numbers(id), Vec::new(), 0);
+        for number in numbers.clone() {
             let click = self.get(id, number);
             let sighting = self.sightings.as_mut().and_then(|it| it.get(id));
-            Waiting {
-                cause: sighting.and_then(|it| it.cause(number, click.ts)).or(click.cause),
-                ..click
+            let cause = sighting.and_then(|it| it.cause(number, click.ts)).or(click.cause);
+            match click.reason {
+                None => charged += 1,
+                Some(_) if clicks.len() < most => clicks.push(Waiting { cause, ..click }),
+                Some(_) => break,
             }
-        });
-        (count, clicks.collect())
+        }
+        let counted = self.charged_places.get(&(id.clone(), ())).map_or(0, |it| *it);
+        (numbers.end - numbers.start - counted.max(charged), clicks)
     }
 
     /// A click, with its reason so far.
@@ -235,6 +253,7 @@ impl<V: Version> WaitingClicks<V> {
         if number + 1 < end {
             self.mark_duplicates(id, times, overdue);
         }
+        self.count_charged_place(id);
         let click = Waiting { reason: None, ..self.clicks.get(id, number) };
         self.clicks.set(id, number, click.clone());
         Some(click)
@@ -304,6 +323,11 @@ impl<V: Version> WaitingClicks<V> {
         let number = self.clicks.numbers(id).next()?;
         let mut click = Some(self.get(id, number)).filter(test)?;
         self.clicks.pop(id);
+        if click.reason.is_none()
+            && let Some(count @ 2..) = self.charged_places.remove(&(id.clone(), ()))
+        {
+            self.charged_places.insert(&(id.clone(), ()), count - 1);
+        }
         click.cause = self.take_sighting(id, number, click.ts).or(click.cause);
         let end = number + 1;
         while self.duplicates.pop_if(id, |it| it.end <= end).is_some() {}

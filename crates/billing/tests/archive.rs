@@ -237,3 +237,78 @@ fn waiting_clicks_take_little_memory_and_a_takeover_reads_few_of_them() {
     let largest = it.job.stored().map(|slice| slice.data.len()).max();
     assert!(largest < Some(1 << 20), "{largest:?}");
 }
+
+#[test]
+fn a_click_finds_an_archived_impression_although_the_index_has_another_with_its_id() {
+    let mut it = with_defaults(1);
+    for ts in [START, START + 2 * HOUR] {
+        it.show("i", ts);
+        it.pass(2 * HOUR);
+    }
+    it.show("i", START + 4 * HOUR);
+    for outcome in ["charged", "duplicate"] {
+        (0..3).for_each(|number| it.click("i", START + 2 * HOUR * number));
+        assert_eq!(it.settle(), [outcome; 3]);
+    }
+}
+
+#[test]
+fn a_repeat_in_the_index_counts_as_charged_once_the_archived_impression_is() {
+    let mut it = with_defaults(1);
+    it.show("i", START);
+    it.pass(2 * HOUR);
+    it.show("i", START + 9 * MINUTE);
+    it.click("i", START);
+    assert_eq!(it.settle(), ["charged"]);
+    it.pass(20 * MINUTE);
+    it.click("i", START + 15 * MINUTE);
+    assert_eq!(it.settle(), ["duplicate"]);
+}
+
+#[test]
+fn a_move_charges_nothing_twice_before_the_cluster_has_format_23() {
+    let spec = JobSpec { partitions: Some(2), ..JobSpec::default() };
+    let mut it = exchange_of(Rehearsal::in_format(22, &[], BILLING, &spec).unwrap());
+    let ids = Vec::from_iter((0..50).map(|id| id.to_string()));
+    for (ts, outcomes) in
+        [(START, ["charged", "duplicate"]), (START + 5 * HOUR, ["charged", "duplicate"])]
+    {
+        ids.iter().for_each(|id| it.show(id, ts));
+        it.pass(2 * HOUR);
+        for (partitioner, outcome) in
+            [Partitioner::Crc32, Partitioner::Murmur2].into_iter().zip(outcomes)
+        {
+            it.job.rescale_with(&partitioned_by(partitioner)).unwrap();
+            it.job.run();
+            ids.iter().for_each(|id| it.click(id, ts));
+            assert_eq!(it.settle(), [outcome; 50]);
+            it.pass(89 * MINUTE);
+        }
+    }
+}
+
+#[test]
+fn a_click_whose_impression_was_refused_for_an_archived_one_has_expired() {
+    let mut it = with_defaults(1);
+    it.job.upgrade_with(BILLING, &[("horizon", "10m")]).unwrap();
+    assert_eq!(it.pair("forgotten", START), "charged");
+    it.pass(2 * HOUR);
+    it.show("stalled", START);
+    it.click("stalled", START);
+    let answer: serde_json::Value = it.job.ask("impressions", "stalled").unwrap().unwrap();
+    assert_eq!(answer["waiting"][0]["cause"], "expired");
+    assert_eq!(answer["reach"]["dropped_through"], START);
+}
+
+#[test]
+fn moved_clicks_keep_to_a_grace_that_is_then_shortened() {
+    let mut it = with_defaults(2);
+    it.pass(1_000);
+    (0..50).for_each(|id| it.click(&format!("lone {id}"), START));
+    (0..50).for_each(|id| it.show(&id.to_string(), START));
+    it.job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
+    it.job.run();
+    it.job.upgrade_with(BILLING, &[("grace", "1s")]).unwrap();
+    it.pass(20_000);
+    assert_eq!(it.job.take_records("unbilled").len(), 50);
+}

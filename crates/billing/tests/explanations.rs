@@ -118,3 +118,20 @@ fn the_earlier_charge_of_an_id_that_is_used_again_is_listed_but_is_not_the_new_i
     assert_eq!(gist(&mut it, "i"), json!([true, true, "c"]));
     assert_eq!(ask(&mut it, "i")["charges"], json!([charge(START), charge(again)]));
 }
+
+#[test]
+fn a_charged_click_is_not_counted_as_waiting_however_many_wait_before_it() {
+    for early in [1, 150] {
+        let mut it = with_defaults(1);
+        (0..early).for_each(|_| it.click("i", START - HOUR));
+        it.click("i", START);
+        it.show("i", START);
+        assert_eq!(ask(&mut it, "i")["waiting_count"], early);
+        it.job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
+        it.pass(1);
+        assert_eq!(ask(&mut it, "i")["waiting_count"], early);
+        it.pass(25 * HOUR);
+        it.click("i", START - HOUR);
+        assert_eq!(ask(&mut it, "i")["waiting_count"], 1);
+    }
+}

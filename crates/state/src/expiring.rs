@@ -1,15 +1,14 @@
 //! A map for very many entries that are written once or twice and then expire. How it is kept and
 //! logged is in [`BlockStore`].
 
+mod archive;
+
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
-use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use serde::{Deserialize, Serialize};
-
-use super::block_store::{BlockStore, Drained, Entry, drain};
+use super::block_store::{BlockStore, Entry};
 use super::keys::keys_of;
 use super::{Floor, Moment, Shed, ShedScope, View};
 use crate::borrowed_key::Lookup;
@@ -19,17 +18,7 @@ use crate::packed::Packed;
 use crate::round_trip::assert_readable;
 use crate::schema::codec::Codec;
 
-/// An entry that has been taken out of an archive, on its way to another partition.
-#[derive(Serialize, Deserialize)]
-pub struct Archived<K, V> {
-    /// Its key.
-    pub key: K,
-    /// Its value.
-    pub value: V,
-    /// Its expiry, or in a `Once` its time.
-    pub expiry: Time,
-    pub(crate) born: Time,
-}
+pub use archive::Archived;
 
 /// A map whose entries each have an expiry in event time. Made by
 /// `State::expiring` or `State::expiring_once`.
@@ -86,7 +75,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
     /// it if negative. An upgrade can thus change how long entries last, while stored expiries and the
     /// [floor](Expiring::floor) keep their meaning.
     pub fn delayed_by(self, delay: Time) -> Self {
-        self.floor.iter().for_each(|floor| floor.borrow_mut().delay = delay);
+        self.arena.borrow_mut().set_delay(delay);
         self
     }
 
@@ -98,7 +87,10 @@ impl<K: Data, V: Data> Expiring<K, V> {
                 viewer.show(&recall::<K>(key), Some(expiry), &codec.recall::<V>(form, value));
             };
             arena.borrow_mut().for_each_archived(&mut show);
-            arena.borrow_mut().for_each(show);
+            let cutoff = arena.borrow().cutoff();
+            let mut show_held =
+                |it: Entry<'_>| _ = cutoff.holds(it.expiry, it.born).then(|| show(it));
+            arena.borrow_mut().for_each(|entry| entry.for_each_part(&mut show_held));
         })
     }
 
@@ -175,7 +167,9 @@ impl<K: Data, V: Data> Expiring<K, V> {
     /// It reads no block whose entries all expire by then. [Announce it](Expiring::prefetch_after) if the map is on demand.
     pub fn visit_after(&mut self, time: Time, mut visit: impl FnMut(K, V, Time)) -> Time {
         let others = self.arena.borrow_mut().visit_blocks_after(time, |entry| {
-            visit(recall(entry.key), self.codec.recall(entry.form, entry.value), entry.expiry);
+            if entry.as_list().is_none() {
+                visit(recall(entry.key), self.codec.recall(entry.form, entry.value), entry.expiry);
+            }
         });
         others.max(self.floor()).max(self.latest_archived())
     }
@@ -221,6 +215,13 @@ impl<K: Data, V: Data> Expiring<K, V> {
 
     #[inline(always)]
     fn write(&mut self, key: &K, value: &V, expiry: Time, born: Time) {
+        self.encode(key, value);
+        let (key, form, value) = (&self.key, self.codec.form(), &self.value);
+        self.arena.borrow_mut().write(Entry { key, form, value, expiry, born });
+    }
+
+    #[inline(always)]
+    fn encode(&mut self, key: &K, value: &V) {
         self.encode_key(key);
         self.value.clear();
         put(&mut self.value, value);
@@ -229,8 +230,14 @@ impl<K: Data, V: Data> Expiring<K, V> {
             assert_readable(value, &self.value);
         }
         self.codec.finish(&mut self.value, 0);
-        let (key, form, value) = (&self.key, self.codec.form(), &self.value);
-        self.arena.borrow_mut().write(Entry { key, form, value, expiry, born });
+    }
+
+    /// Gives a key that is held another value. It keeps its expiry and its age.
+    pub fn replace(&mut self, key: &K, value: &V) {
+        self.encode_key(key);
+        let held = self.arena.borrow_mut().get(&self.key).map(|it| (it.expiry, it.born));
+        // An archive may have the former value too, and goes by the younger.
+        held.inspect(|&(expiry, born)| self.write(key, value, expiry, born.saturating_add(1)));
     }
 
     /// Removes the key before its time.
@@ -245,70 +252,6 @@ impl<K: Data, V: Data> Expiring<K, V> {
     #[doc(hidden)]
     pub fn arena(&self) -> Rc<RefCell<BlockStore>> {
         self.arena.clone()
-    }
-
-    /// No entry that is in its archive expires after this. That is `Time::MIN` if there is none.
-    #[inline]
-    pub fn latest_archived(&self) -> Time {
-        self.arena.borrow().latest_archived()
-    }
-
-    /// Announces a call of [`Expiring::get_archived`], and says whether that can be made at once. Call it only from
-    /// `Process::prefetch_archived`.
-    #[inline]
-    pub fn prefetch_archived<Q>(&mut self, key: &Q, expiries: RangeInclusive<Time>) -> bool
-    where
-        Q: Lookup<K> + ?Sized,
-    {
-        *expiries.start() > self.latest_archived() || {
-            self.encode_key(key);
-            self.arena.borrow_mut().prefetch_archived(&self.key, expiries)
-        }
-    }
-
-    /// The key's values that have gone to the archive, have one of these expiries and are still held. Each is given
-    /// with its expiry, and they are in the order in which they were written.
-    ///
-    /// Values that were replaced may be among them. The map itself may have a newer one, so ask that first.
-    #[inline]
-    pub fn get_archived<Q>(&mut self, key: &Q, expiries: RangeInclusive<Time>) -> Vec<(V, Time)>
-    where
-        Q: Lookup<K> + ?Sized,
-    {
-        if *expiries.start() > self.latest_archived() {
-            return Vec::new();
-        }
-        self.encode_key(key);
-        let mut found = Vec::new();
-        self.arena.borrow_mut().visit_archived(&self.key, expiries, |entry| {
-            found.push((entry.born, (self.codec.recall(entry.form, entry.value), entry.expiry)));
-        });
-        found.sort_by_key(|it| it.0);
-        found.into_iter().map(|it| it.1).collect()
-    }
-
-    /// Takes each entry out of its archive, for `Movable::take_archived`.
-    pub fn drain_archive(&self) -> Drained<Archived<K, V>> {
-        let codec = self.codec.clone();
-        drain(self.arena.clone(), move |Entry { key, form, value, expiry, born }| Archived {
-            key: recall(key),
-            value: codec.recall(form, value),
-            expiry,
-            born,
-        })
-    }
-
-    /// As [`Expiring::insert_capped`], for an entry that has come from an archive. It keeps its age, unless the one that
-    /// it replaces is younger. So it is held no longer than it would have been, and can still be shed.
-    ///
-    /// `cap` is that of an entry which is logged now. It is taken back by the entry's age.
-    pub fn insert_archived(&mut self, entry: &Archived<K, V>, cap: Time) {
-        self.encode_key(&entry.key);
-        let replaced = self.arena.borrow_mut().get(&self.key).map(|it| it.born);
-        let (born, now) = (entry.born.max(replaced.unwrap_or(Time::MIN)), self.moment.get().logged);
-        let cap = cap.saturating_sub((now - born).max(0));
-        self.write(&entry.key, &entry.value, entry.expiry, born);
-        self.floor.iter().for_each(|it| it.borrow_mut().offer_old(born, now, entry.expiry, cap));
     }
 }
 

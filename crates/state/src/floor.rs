@@ -49,8 +49,6 @@ pub struct Floor {
     next_expiry: Time,
     /// The birth of the last entry that was not capped, and an expiry that its period has been offered.
     last_offer: Option<(Time, Time)>,
-    /// How far the watermark must be past an expiry.
-    pub delay: Time,
 }
 
 impl Floor {
@@ -62,7 +60,6 @@ impl Floor {
             next_born: Time::MIN,
             next_expiry: Time::MIN,
             last_offer: None,
-            delay: 0,
         }
     }
 
@@ -146,7 +143,7 @@ impl Floor {
     /// The expiries below this have been passed.
     #[inline]
     fn watermark(&self) -> Time {
-        self.arena.borrow().watermark().saturating_sub(self.delay)
+        self.arena.borrow().passed()
     }
 
     fn watermark_for(&self, scope: ShedScope) -> Time {

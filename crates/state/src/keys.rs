@@ -26,7 +26,9 @@ pub(super) fn keys_of<K: Data>(arena: Rc<RefCell<BlockStore>>) -> impl Iterator<
         } else if next >= lap_end {
             (lap_end, laps) = (arena.next_block(), laps + 1);
         }
-        while let Some(number) = arena.visit_block_from(next, |it| keys.push(recall(it.key))) {
+        while let Some(number) =
+            arena.visit_block_from(next, |it| it.for_each_part(|it| keys.push(recall(it.key))))
+        {
             next = number + 1;
             if laps <= MAX_LAPS {
                 return Some(keys);

@@ -67,6 +67,8 @@ pub struct Sizes {
     pub fingerprint_bits: u32,
     /// A store that has an archive adds a segment to it about this often.
     pub archive_period_ms: Time,
+    /// The most blocks of one segment. That bounds how much is sorted in one step.
+    pub segment_blocks: usize,
 }
 
 impl Sizes {
@@ -77,6 +79,7 @@ impl Sizes {
         decoded_bytes: 4 << 20,
         fingerprint_bits: 32,
         archive_period_ms: 240_000,
+        segment_blocks: 32 << 10,
     };
     /// So small that a short test or simulation takes every path.
     pub const TINY: Self = Self {
@@ -85,6 +88,7 @@ impl Sizes {
         decoded_bytes: 100,
         fingerprint_bits: 7,
         archive_period_ms: 2_000,
+        segment_blocks: 64,
     };
 
     /// A changelog this short is not worth shortening.

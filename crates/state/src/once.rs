@@ -126,7 +126,7 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
     where
         Q: Lookup<K> + ?Sized,
     {
-        if self.events_of(key).any(|it| it.0.abs_diff(time) <= tolerance)
+        if self.has_indexed_within(key, time, tolerance)
             || !self.times.get_archived(key, around(time, tolerance)).is_empty()
         {
             Novelty::Seen
@@ -135,6 +135,15 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
         } else {
             Novelty::New
         }
+    }
+
+    /// Whether [`Once::check_within`] would find the key without reading the archive.
+    #[inline]
+    pub fn has_indexed_within<Q>(&mut self, key: &Q, time: Time, tolerance: u64) -> bool
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.events_of(key).any(|it| it.0.abs_diff(time) <= tolerance)
     }
 
     /// Remembers the key with this time. `logged` is when its record was logged. Forgetting it lifts the floor no
@@ -236,7 +245,7 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
         logged: Time,
     ) {
         let (value, expiry) = self.events_with(&key, (expiry, value));
-        self.times.insert_archived(&Archived { key, value, expiry, born }, logged);
+        self.times.insert_merged(&Archived { key, value, expiry, born }, logged);
     }
 
     fn events_of<Q>(&mut self, key: &Q) -> impl Iterator<Item = (Time, N)> + use<K, N, Q>

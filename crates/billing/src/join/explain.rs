@@ -63,7 +63,7 @@ struct WaitingClick {
     awaits_watermark: bool,
 }
 
-/// The latest `ts` of an impression that may have been dropped, and of one whose charge may have been forgotten.
+/// The latest `ts` of an impression that may have been dropped or refused, and of one whose charge may have been forgotten.
 #[derive(Serialize)]
 struct Reach {
     dropped_through: Option<Time>,
@@ -110,8 +110,7 @@ impl<V: Version> Join<V> {
         let charges = Vec::from_iter(charges);
         let own = charges.iter().rfind(|it| times.contains(&it.impression_ts));
         let (waiting_count, waiting) = self.list_waiting(id);
-        let dropped =
-            self.held.floor().max(self.old_floors.greatest()).saturating_sub(self.expiry_offset);
+        let dropped = self.dropped_through();
         let forgotten =
             self.charges.as_ref().map(|it| it.floor()).filter(|&it| it >= super::NONE_FORGOTTEN);
         let mut explanation = Explanation {

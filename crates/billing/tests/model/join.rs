@@ -17,7 +17,7 @@ struct Course {
     is_charged: bool,
     /// The last copy of that impression, from which its age counts.
     last_copy: usize,
-    /// The later impressions that repeat one which has been charged. No test that uses this outlasts the horizon.
+    /// The impressions that a charge counts for, as long as they matter. No test that uses this outlasts the horizon.
     repeats: Rc<BTreeSet<usize>>,
     /// The clicks that have been charged or called duplicates, and have met no impression yet.
     unexplained: BTreeSet<usize>,
@@ -34,6 +34,7 @@ impl History<'_> {
     /// For a job that has processed all of the events.
     pub fn is_allowed(&self) -> bool {
         let last_chances = Vec::from_iter((0..self.events.len()).map(|it| self.last_chance(it)));
+        let last_uses = Vec::from_iter((0..self.events.len()).map(|it| self.last_use(it)));
         let mut courses = vec![Course::default()];
         for (at, event) in self.events.iter().enumerate() {
             // It matters that an impression has been let go only once something would meet it.
@@ -44,11 +45,16 @@ impl History<'_> {
             let forgetful = courses.iter().filter(may_go).cloned();
             let forget = |it: Course| Course { held: None, is_charged: false, last_copy: 0, ..it };
             courses.extend(Vec::from_iter(forgetful.map(forget)));
-            courses = match event.is_click {
-                true => courses.into_iter().filter_map(|it| self.take_click(it, at)).collect(),
-                false => self.take_impression(courses, at),
-            };
-            if !event.is_click {
+            if event.is_click {
+                let archived = self.archived_matches(at);
+                courses =
+                    courses.into_iter().flat_map(|it| self.take_click(it, at, &archived)).collect();
+            } else {
+                courses = self.take_impression(courses, at);
+                for course in &mut courses {
+                    Rc::make_mut(&mut course.repeats).retain(|&it| last_uses[it] > at);
+                }
+                courses = Vec::from_iter(BTreeSet::from_iter(courses));
                 courses.retain(|it| it.unexplained.iter().all(|&it| last_chances[it] > Some(at)));
             }
         }
@@ -65,21 +71,56 @@ impl History<'_> {
         })
     }
 
-    fn take_click(&self, mut course: Course, click: usize) -> Option<Course> {
-        if course.held.is_some_and(|held| self.matches(held, click)) {
-            return self.meet(course, click, click);
-        }
+    /// The last event for which it matters whether an impression counts as charged.
+    fn last_use(&self, impression: usize) -> usize {
+        let later =
+            impression..if self.events[impression].is_click { 0 } else { self.events.len() };
+        later
+            .rev()
+            .find(|&it| self.events[it].is_click && self.matches(impression, it))
+            .unwrap_or(impression)
+    }
+
+    /// The impressions that may explain a click's row from the archive, where they lie beside later ones of their id.
+    fn archived_matches(&self, click: usize) -> Vec<usize> {
         let is_matched = self.rows[click].is_some_and(|row| row["reason"] != "no_impression");
-        course.unexplained.extend(is_matched.then_some(click));
-        Some(course)
+        let earlier = self.events.iter().enumerate().take(if is_matched { click } else { 0 });
+        let may_be_archived = |it: &Event| it.may_be_let_go(self.events[click].moment, self.limits);
+        let found = earlier
+            .filter(|&(at, it)| !it.is_click && self.matches(at, click) && may_be_archived(it));
+        found.map(|it| it.0).collect()
+    }
+
+    fn take_click(&self, mut course: Course, click: usize, archived: &[usize]) -> Vec<Course> {
+        if course.held.is_some_and(|held| self.matches(held, click)) {
+            return Vec::from_iter(self.meet(course, click));
+        }
+        let Some(row) = self.rows[click].filter(|row| row["reason"] != "no_impression") else {
+            return vec![course];
+        };
+        if row["reason"] == "duplicate" && archived.iter().any(|it| course.repeats.contains(it)) {
+            return vec![course];
+        }
+        let fresh =
+            archived.iter().filter(|it| row["reason"].is_null() && !course.repeats.contains(it));
+        let mut courses =
+            Vec::from_iter(fresh.filter_map(|&it| self.charge_archived(&course, it, click)));
+        course.unexplained.insert(click);
+        courses.push(course);
+        courses
+    }
+
+    fn charge_archived(&self, course: &Course, impression: usize, click: usize) -> Option<Course> {
+        let met = self
+            .meet(Course { held: Some(impression), is_charged: false, ..course.clone() }, click)?;
+        let is_charged =
+            course.is_charged || course.held.is_some_and(|it| met.repeats.contains(&it));
+        Some(Course { held: course.held, is_charged, ..met })
     }
 
     fn take_impression(&self, courses: Vec<Course>, at: usize) -> Vec<Course> {
-        let take = |mut course: Course| {
+        let take = |course: Course| {
             let is_charged = course.repeats.contains(&at);
-            if is_charged {
-                Rc::make_mut(&mut course.repeats).remove(&at);
-            }
             match course.held.map(|held| self.events[held].ts == self.events[at].ts) {
                 Some(true) => Some(Course { last_copy: at, ..course }),
                 Some(false) => Some(course),
@@ -88,8 +129,7 @@ impl History<'_> {
                 }
             }
         };
-        let courses = BTreeSet::from_iter(courses).into_iter().filter_map(take);
-        Vec::from_iter(BTreeSet::from_iter(courses))
+        courses.into_iter().filter_map(take).collect()
     }
 
     /// Has a new impression meet the clicks that wait.
@@ -102,7 +142,7 @@ impl History<'_> {
                 None => !course.is_charged && !self.may_be_duplicate(click),
             };
             if course.unexplained.remove(&click) {
-                course = self.meet(course, click, at)?;
+                course = self.meet(course, click)?;
             } else if is_passed_over && !self.events[click].may_be_let_go(moment, self.limits) {
                 return None;
             }
@@ -110,8 +150,8 @@ impl History<'_> {
         Some(course)
     }
 
-    /// Has a click meet the impression that is held, which it matches, at the event `now`.
-    fn meet(&self, mut course: Course, click: usize, now: usize) -> Option<Course> {
+    /// Has a click meet the impression that is held, which it matches.
+    fn meet(&self, mut course: Course, click: usize) -> Option<Course> {
         let Event { value: shown, ts, .. } = &self.events[course.held?];
         let is_right = match (course.is_charged, self.rows[click]) {
             (true, Some(row)) => row["reason"] == "duplicate",
@@ -124,9 +164,8 @@ impl History<'_> {
         if is_right && !course.is_charged {
             let Limits { attribution, skew, .. } = self.limits;
             let is_repeat = |it: &Event| !it.is_click && (it.ts - ts).abs() - skew <= attribution;
-            let later = now + 1..self.events.len();
             Rc::make_mut(&mut course.repeats)
-                .extend(later.filter(|&it| is_repeat(&self.events[it])));
+                .extend((0..self.events.len()).filter(|&it| is_repeat(&self.events[it])));
         }
         is_right.then_some(Course { is_charged: true, ..course })
     }

@@ -6,6 +6,7 @@ mod contract;
 mod floors;
 mod hot_id;
 mod join;
+mod moves;
 mod outputs;
 mod rounds;
 

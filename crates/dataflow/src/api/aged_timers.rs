@@ -62,7 +62,7 @@ impl<K: Key> AgedTimers<K> {
 
     /// The same for something that has [moved](super::Movable::on_entry) here, and has brought its birth. What older
     /// events had arrived in its last partition is not known here, so it should bring what
-    /// [`AgedTimers::grace_from`] gave there. If its grace is over by the birth that it brings, that starts again.
+    /// [`AgedTimers::birth_to_move`] gave there. If its grace is over by the birth that it brings, that starts again.
     pub fn set_moved(&mut self, key: &K, time: Time, birth: Birth) {
         let young = &mut *self.0.borrow_mut();
         let is_over = birth < young.grace_start && young.grace.get() > 0;
@@ -104,6 +104,13 @@ impl<K: Key> AgedTimers<K> {
     /// The birth from which the grace of such a timer now counts.
     pub fn grace_from(&self, time: Time, birth: Birth) -> Birth {
         self.0.borrow().grace_from(time, birth)
+    }
+
+    /// The same for a timer that is about to move. The births of older events are rounded up by a part of the grace, which
+    /// an upgrade may shorten. So this is no later than the present, unless the timer's own birth is.
+    pub fn birth_to_move(&self, time: Time, birth: Birth) -> Birth {
+        let now = Birth(self.0.borrow().moment.get().logged);
+        self.grace_from(time, birth).min(now).max(birth)
     }
 
     /// How much of such a timer's grace is left, in milliseconds of age.

@@ -8,13 +8,12 @@ use tagline_state::{ArchiveStep, BlockStore, Data, Expiring, Key, Once, Time};
 
 use super::cooling_pace::CoolingPace;
 use super::process::State;
-use crate::graph::OperatorContext;
 use crate::graph::annex::AnnexKind;
-use crate::graph::cluster_format::ClusterFormat;
+use crate::graph::{Graph, NamedStore, OperatorContext};
 use crate::watermark::millis;
 
-/// Workers of earlier formats know no archives.
-const ARCHIVE_FORMAT: u32 = 22;
+/// Workers of earlier formats cannot read the lists of an archive's inbox.
+const INBOX_FORMAT: u32 = 23;
 /// The fuel that one block's worth of archiving takes.
 const BLOCK_FUEL: usize = 64;
 
@@ -32,7 +31,10 @@ impl<K: Key> State<K> {
         map: Expiring<Q, V>,
         after: Duration,
     ) -> Expiring<Q, V> {
-        self.add_archive(map.arena(), millis(after));
+        let (arena, format) = (map.arena(), self.cluster_format());
+        self.add_archive(arena.clone(), millis(after));
+        let annex = arena.borrow_mut().add_inbox(move || format.has(INBOX_FORMAT));
+        host_of(&mut self.graph.borrow_mut(), &arena).add_annex(AnnexKind::Merged, annex);
         map.on_demand()
     }
 
@@ -52,30 +54,31 @@ impl<K: Key> State<K> {
 
     pub(crate) fn add_archive(&mut self, arena: SharedArena, after_ms: Time) {
         let graph = &mut *self.graph.borrow_mut();
-        let is_it = |it: &_| std::ptr::addr_eq(Rc::as_ptr(it), Rc::as_ptr(&arena));
-        let host = graph.stores.iter_mut().rfind(|it| it.parts().any(is_it));
-        let host = host.expect("the map is one of this job's");
+        let host = host_of(graph, &arena);
         let annexes = arena.borrow_mut().add_archive(after_ms);
         annexes.into_iter().for_each(|it| host.add_annex(AnnexKind::Merged, it));
-        graph.archives.push((host.stage, arena.clone()));
+        let stage = host.stage;
+        graph.archives.push((stage, arena.clone()));
         self.archives.arenas.push(arena);
     }
 }
 
+fn host_of<'a>(graph: &'a mut Graph, arena: &SharedArena) -> &'a mut NamedStore {
+    let is_it = |it: &_| std::ptr::addr_eq(Rc::as_ptr(it), Rc::as_ptr(arena));
+    let host = graph.stores.iter_mut().rfind(|it| it.parts().any(is_it));
+    host.expect("the map is one of this job's")
+}
+
 /// The stores of one process that have archives.
+#[derive(Default)]
 pub(super) struct Archives {
     pub arenas: Vec<SharedArena>,
-    format: ClusterFormat,
     pace: CoolingPace,
     /// Whether any has archived something, once that has been looked up.
     has_entries: Option<bool>,
 }
 
 impl Archives {
-    pub fn new(format: ClusterFormat) -> Self {
-        Self { arenas: Vec::new(), format, pace: CoolingPace::default(), has_entries: None }
-    }
-
     #[inline]
     pub fn has_entries(&mut self) -> bool {
         let has_any = |it: &SharedArena| it.borrow().latest_archived() > Time::MIN;
@@ -93,7 +96,8 @@ impl Archives {
         self.has_entries = None;
         for arena in &self.arenas {
             arena.borrow_mut().sweep_archive(step.now);
-            while self.format.has(ARCHIVE_FORMAT) {
+            // A segment that is made during a move could take entries out of its way.
+            while !step.is_moving_state {
                 let ArchiveStep::Done(work, page) = arena.borrow_mut().archive_some(allowed > 0)
                 else {
                     has_more |= arena.borrow().is_archiving();

@@ -52,6 +52,7 @@ pub trait Movable: Process {
 
     /// Takes all entries out of its [archives](State::archived), each with its key. This follows the last call of
     /// [`Movable::take_entry`]. Each entry goes to its key's own partition, even if that is this one, and may arrive twice.
+    /// No segment is made meanwhile.
     fn take_archived(&mut self) -> Drained<(Self::Key, Self::Entry)> {
         Box::new(std::iter::empty())
     }

@@ -1022,9 +1022,8 @@ impl<K: Key, T: Data> Keyed<K, T> {
         let (followed, signals, timers, chores, arenas, evictors) = Default::default();
         let clock = input.clone();
         let (sides, side_of) = sides.map(|it| (it.clocks, it.side_of)).unzip();
-        let archives = Archives::new(graph.borrow().cluster_format.clone());
         let mut state = State {
-            archives,
+            archives: Archives::default(),
             graph,
             stage,
             clock,

@@ -97,6 +97,8 @@ pub struct OperatorContext {
     pub rejected: RejectedEvents,
     /// What its sources know of the schema registry.
     pub schemas: super::task_schemas::TaskSchemas,
+    /// Whether the task is [moving state](crate::api::Movable) between partitions.
+    pub(crate) is_moving_state: bool,
     /// Pages of archives that wait for a marker, each with its store.
     pub(crate) pages: VecDeque<(SharedArena, Page)>,
     /// What the next marker will carry.

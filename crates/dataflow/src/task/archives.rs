@@ -53,6 +53,7 @@ pub(super) fn assign_tags(planned: &PlannedJob, task: u32, lanes: &[OperatorChai
             let tag = tags_of(planned, task, lane).find(|it| own.contains(it));
             let tag = tag.or_else(|| tags_of(planned, task, lane).find(|&it| used.insert(it)));
             tag.inspect(|&tag| arena.borrow_mut().set_archive_tag(tag));
+            arena.borrow_mut().set_generation(planned.changelog(task).space());
         }
     }
 }

@@ -269,6 +269,7 @@ impl Task {
                 serial_announcers,
                 rejected: Default::default(),
                 schemas: Default::default(),
+                is_moving_state: false,
                 pages: VecDeque::new(),
                 outbox,
             },

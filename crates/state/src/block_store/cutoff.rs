@@ -24,7 +24,7 @@ impl Cutoff {
     pub(super) const FIRST: Self = Self { expiry: Time::MIN + 1, born: Time::MIN + 1 };
 
     #[inline]
-    pub(super) fn holds(self, expiry: Time, born: Time) -> bool {
+    pub(crate) fn holds(self, expiry: Time, born: Time) -> bool {
         expiry >= self.expiry || born >= self.born
     }
 }
@@ -60,6 +60,10 @@ pub(super) struct Clocks {
     pub grace: Grace,
     /// How much longer than the grace an entry is held after it was written.
     pub lifetime: Time,
+    /// How far the watermark must be past an expiry, under a floor.
+    pub delay: Time,
+    /// Set if entries are held for this long in all, which may be well beyond the grace.
+    pub long_hold: Option<Time>,
     expire_by: ExpireBy,
     /// Some ages within the last grace, or before it during a backlog, each with the watermark then.
     samples: VecDeque<(Time, Time)>,
@@ -77,6 +81,8 @@ impl Clocks {
             age: 0,
             grace,
             lifetime,
+            delay: 0,
+            long_hold: None,
             expire_by,
             samples: VecDeque::new(),
             logs_samples: false,
@@ -88,6 +94,13 @@ impl Clocks {
     pub fn hold_like(&mut self, other: &Self) {
         (self.grace, self.lifetime, self.expire_by) =
             (other.grace.clone(), other.lifetime, other.expire_by);
+        (self.delay, self.long_hold) = (other.delay, other.long_hold);
+    }
+
+    /// The watermark has passed the expiries below this.
+    #[inline]
+    pub fn passed(&self) -> Time {
+        self.watermark.saturating_sub(self.delay)
     }
 
     /// An entry that was born before this may have been let go, and be held again because the floor was reset.
@@ -99,6 +112,12 @@ impl Clocks {
     /// How long an entry is held after it was written, at the least.
     #[inline]
     pub fn least_age(&self) -> Time {
+        self.age_for_grace().max(self.long_hold.unwrap_or(0))
+    }
+
+    /// The part of that which follows from the grace.
+    #[inline]
+    pub fn age_for_grace(&self) -> Time {
         match (self.grace.get(), self.expire_by) {
             (0, ExpireBy::Watermark) => 0,
             (grace, _) => grace.saturating_add(self.lifetime),

@@ -85,6 +85,22 @@ impl BlockStore {
         self.clocks.watermark
     }
 
+    /// The watermark has passed the expiries below this.
+    #[inline]
+    pub(crate) fn passed(&self) -> Time {
+        self.clocks.passed()
+    }
+
+    /// Has the watermark pass an expiry only once it is this much further.
+    pub(crate) fn set_delay(&mut self, delay: Time) {
+        self.clocks.delay = delay;
+    }
+
+    /// Has it hold each entry for at least so long, and archive only those whose hold would have ended without that.
+    pub(crate) fn hold_long(&mut self, ms: Time) {
+        self.clocks.long_hold = Some(ms);
+    }
+
     /// How long an entry is held after it was written, at the least.
     #[inline]
     pub fn least_age(&self) -> Time {

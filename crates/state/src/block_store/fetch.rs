@@ -53,13 +53,18 @@ impl BlockStore {
     /// Asks for the key's block, if it has one that is only in the log. Says whether the key can be used now.
     /// Once nothing is only in the log, it starts the cache misses of a lookup instead.
     pub fn prefetch(&mut self, key: &[u8]) -> bool {
-        let fingerprint = self.fingerprint(key);
-        if self.is_all_here() {
-            self.index.prefetch(fingerprint);
-            self.cold.warm(fingerprint);
-            return true;
+        if !self.is_all_here() {
+            return self.fetch_block_of(key) & self.prefetch_inbox(key);
         }
-        let block = self.block_of(fingerprint);
+        let fingerprint = self.fingerprint(key);
+        self.index.prefetch(fingerprint);
+        self.cold.warm(fingerprint);
+        true
+    }
+
+    /// Asks for the key's block, if that is only in the log. Says whether the key can be used now.
+    pub(super) fn fetch_block_of(&mut self, key: &[u8]) -> bool {
+        let block = self.block_of(self.fingerprint(key));
         let is_missed = block.is_some_and(|number| self.fetch_if_absent(number));
         self.fetches.has_missed |= is_missed;
         !is_missed

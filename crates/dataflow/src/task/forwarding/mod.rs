@@ -389,7 +389,8 @@ impl Task {
     }
 
     /// Starts a turn. Moving state takes all of it, so a task that has left some in the log starts again.
-    pub(super) fn require_state_to_move(&self) {
+    pub(super) fn require_state_to_move(&mut self) {
+        self.step.is_moving_state = self.is_moving_state();
         if self.forwarding.as_ref().is_some_and(|it| it.phase < Phase::Reconciled)
             && !self.changelog.arenas().all(|arena| arena.is_all_here())
         {

@@ -94,7 +94,7 @@ impl Builder {
         &self.segment
     }
 
-    /// Adds an entry. Of those with one key and one expiry, the last counts.
+    /// Adds an entry. Of those with one key and one expiry, the youngest counts, and then the last.
     #[inline]
     pub fn add(&mut self, fingerprint: u32, entry: Entry<'_>) {
         let Entry { expiry, born, .. } = entry;
@@ -203,14 +203,16 @@ impl Builder {
         let sorted = sorted_entries(&block, header.len());
         let page_bytes = PAGE_BLOCKS * self.memory.sizes().block_bytes;
         let entry = |item: u64| entry_at(&block, item as u32 as usize).expect("it is sound").entry;
-        let mut distinct = Vec::new();
+        let mut distinct = Vec::<u64>::new();
         for mut alike in sorted.chunk_by(|a, b| a >> 32 == b >> 32) {
             if alike.len() > 1 {
-                let last = BTreeMap::from_iter(alike.iter().map(|&item| {
+                distinct.clear();
+                distinct.extend(alike);
+                distinct.sort_by_key(|&item| entry(item).born);
+                let last = BTreeMap::from_iter(distinct.drain(..).map(|item| {
                     let Entry { key, expiry, .. } = entry(item);
                     ((key, expiry), item)
                 }));
-                distinct.clear();
                 distinct.extend(last.into_values());
                 alike = &distinct;
             }

@@ -15,10 +15,13 @@ pub(super) struct Directory {
     trims: Table<(Tag, ShardId), Stamp>,
     /// The blocks before this one may have entries that were removed later.
     removals_end: Table<(), u64>,
+    /// No entry of the inbox has had a later expiry.
+    inbox_expiry: Table<(), Time>,
     /// What `saved` has, in the order of the numbers. That is the order in which each tag's were written.
     segments: VecDeque<(u64, Segment)>,
     is_loaded: bool,
     latest_expiry: Time,
+    latest_in_inbox: Time,
 }
 
 impl Directory {
@@ -27,9 +30,11 @@ impl Directory {
             saved: Table::of_own_types(),
             trims: Table::of_own_types(),
             removals_end: Table::of_own_types(),
+            inbox_expiry: Table::of_own_types(),
             segments: VecDeque::new(),
             is_loaded: false,
             latest_expiry: Time::MIN,
+            latest_in_inbox: Time::MIN,
         }
     }
 
@@ -37,11 +42,16 @@ impl Directory {
         [self.saved.store(), self.trims.store(), self.removals_end.store()]
     }
 
+    pub fn inbox_store(&self) -> SharedStore {
+        self.inbox_expiry.store()
+    }
+
     /// Call this once the replay is over, and before anything else.
     pub fn load(&mut self) {
         if !std::mem::replace(&mut self.is_loaded, true) {
             self.segments = self.saved_segments().into();
             self.find_latest_expiry();
+            self.inbox_expiry.for_each(|(), &expiry| self.latest_in_inbox = expiry);
         }
     }
 
@@ -56,10 +66,21 @@ impl Directory {
         self.latest_expiry = self.iter().map(|it| *it.expiries.end()).max().unwrap_or(Time::MIN);
     }
 
-    /// No segment has a later expiry.
+    /// No entry of a segment or of the inbox has a later expiry.
     #[inline]
     pub fn latest_expiry(&self) -> Time {
-        self.latest_expiry
+        self.latest_expiry.max(self.latest_in_inbox)
+    }
+
+    pub fn latest_in_inbox(&self) -> Time {
+        self.latest_in_inbox
+    }
+
+    pub fn note_in_inbox(&mut self, expiry: Time) {
+        if expiry > self.latest_in_inbox {
+            self.latest_in_inbox = expiry;
+            self.inbox_expiry.insert(&(), expiry);
+        }
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Segment> + Clone {
@@ -122,6 +143,7 @@ impl Directory {
                 self.trims.insert(&(tag, shard), stamp);
             }
             parent.removals_end.for_each(|(), &end| self.removals_end.insert(&(), end));
+            parent.inbox_expiry.for_each(|(), &expiry| self.note_in_inbox(expiry));
         }
     }
 }

@@ -5,11 +5,13 @@
 //! by its key *and* roughly its expiry, and its page must be [fetched](pages) first. The store's cutoff decides
 //! whether it is still held, exactly as for any other.
 //!
-//! A key may have several archived entries, since writing one does not remove those that were archived before.
+//! A key may have several archived entries, since writing one does not remove those that were archived before. An entry
+//! can also be added by itself, through the [inbox].
 
 mod builder;
 mod directory;
 mod drain;
+mod inbox;
 mod pages;
 mod segment;
 mod writing;
@@ -24,6 +26,7 @@ use crate::SharedStore;
 use crate::encoding::Time;
 use crate::schema::codec::Form;
 use directory::Directory;
+use inbox::Inbox;
 use pages::Pages;
 use segment::{Address, Segment, entries_of, overlap};
 use writing::Writing;
@@ -41,6 +44,7 @@ pub(super) struct Archive {
     /// An entry is not archived until this and the store's lifetime have passed since it was written.
     indexed_for: Time,
     split: Option<Splitter>,
+    inbox: Option<Inbox>,
     /// Where new segments go. Without one, or while all pages are kept, none are made.
     tag: Option<Tag>,
     keeps_all_pages: bool,
@@ -96,11 +100,20 @@ impl BlockStore {
             pages: Pages::new(self.ring.memory.clone()),
             indexed_for,
             split: None,
+            inbox: None,
             tag: None,
             keeps_all_pages: false,
             writing: Writing::default(),
         }));
         archive.directory.stores()
+    }
+
+    /// Gives its archive an inbox, which is filled only while `is_usable` says so. The changelog must also keep the store
+    /// that this gives.
+    pub fn add_inbox(&mut self, is_usable: impl Fn() -> bool + 'static) -> SharedStore {
+        let archive = self.archive.as_mut().expect("it was given one");
+        archive.inbox = Some(Inbox { is_usable: Box::new(is_usable), generation: 0 });
+        archive.directory.inbox_store()
     }
 
     pub(crate) fn archive_in_parts(&mut self, split: Splitter) {
@@ -110,6 +123,12 @@ impl BlockStore {
     /// Has new segments go to this tag, which no other store may write.
     pub fn set_archive_tag(&mut self, tag: Tag) {
         self.archive.iter_mut().for_each(|it| it.tag = Some(tag));
+    }
+
+    /// Gives it a number that no task had from which it may have taken entries over in a rescale.
+    pub fn set_generation(&mut self, generation: u32) {
+        let inbox = self.archive.iter_mut().flat_map(|it| &mut it.inbox);
+        inbox.for_each(|it| it.generation = generation);
     }
 
     /// No archived entry expires after this. It is `Time::MIN` if there is none.
@@ -156,7 +175,7 @@ impl BlockStore {
         let missing = places.filter(|&(head, it)| !archive.pages.request_listed(head, Some(it)));
         let are_here = missing.count() == 0;
         self.fetches.note_miss(!are_here);
-        are_here
+        are_here & self.prefetch_inbox(key)
     }
 
     /// Visits the key's archived entries that have one of these expiries and are still held.
@@ -174,6 +193,9 @@ impl BlockStore {
                     .filter(|it| cutoff.holds(it.expiry, it.born))
                     .for_each(&mut visit);
             }
+        }
+        if *expiries.start() <= archive.directory.latest_in_inbox() {
+            self.visit_inbox(key, |it| _ = expiries.contains(&it.expiry).then(|| visit(it)));
         }
     }
 

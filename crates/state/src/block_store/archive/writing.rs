@@ -7,15 +7,13 @@ use std::time::Duration;
 
 use tagline_log::{Position, Tag};
 
-use super::super::blocks::Body;
+use super::super::blocks::{Block, Body};
 use super::super::entry::{Stored, entries};
 use super::super::{BlockStore, Entry};
 use super::Archive;
 use super::builder::{Builder, PAGE_BLOCKS};
 use crate::encoding::Time;
 
-/// The most blocks of one segment. That bounds how much is sorted in one step.
-const MAX_BLOCKS: usize = 32 << 10;
 /// An entry stays in the index for at least this part of a period, so that events that are a little late wait for no page.
 const LEAST_AGE_SHARE: Time = 4;
 /// So many pages may be on their way to the log.
@@ -66,13 +64,32 @@ impl Writing {
 }
 
 impl BlockStore {
+    fn age_for_archive(&self, archive: &Archive) -> Time {
+        archive.indexed_for.saturating_add(self.clocks.lifetime)
+    }
+
+    /// Whether an entry with this birth is old enough for its archive when the age clock shows `now`.
+    pub(crate) fn is_old_at(&self, born: Time, now: Time) -> bool {
+        self.archive.as_ref().is_some_and(|it| born < now.saturating_sub(self.age_for_archive(it)))
+    }
+
+    /// Only the entries that expire before this may be archived.
+    fn archiving_end(&self) -> Time {
+        self.clocks.long_hold.map_or(Time::MAX, |_| self.clocks.passed())
+    }
+
+    /// Whether the key's entry in the index could be in the archive just as well, for an event that was logged at this age
+    /// or later. The store's own age can be far behind that, since it waits for the job's slowest task.
+    pub(crate) fn is_archivable(&mut self, key: &[u8], logged: Time) -> bool {
+        self.get(key).map(|it| (it.expiry, it.born)).is_some_and(|(expiry, born)| {
+            self.is_old_at(born, self.clocks.age.max(logged)) && expiry < self.archiving_end()
+        })
+    }
+
     /// The age from which its entries may be archived, unless they would be gone soon after that anyway.
     fn archiving_age(&self, archive: &Archive) -> Option<Time> {
         let period_ms = self.sizes().archive_period_ms;
-        let age = archive
-            .indexed_for
-            .saturating_add(self.clocks.lifetime)
-            .max(period_ms / LEAST_AGE_SHARE);
+        let age = self.age_for_archive(archive).max(period_ms / LEAST_AGE_SHARE);
         let is_worth_it = self.least_age() / 2 >= age.max(period_ms);
         (is_worth_it && archive.tag.is_some() && !archive.keeps_all_pages).then_some(age)
     }
@@ -162,9 +179,24 @@ impl BlockStore {
         // Renewals mix old entries with new ones, so that no block may ever look old.
         let has_no_minimum = archive.indexed_for == 0 && self.clocks.lifetime == 0;
         let least = if has_no_minimum { self.live_blocks() as usize / 2 } else { 0 };
-        let count = Some(old.count().max(least)).filter(|&it| it > 0)?;
-        archive.writing.due_age = Some(if count > MAX_BLOCKS { age } else { age + period_ms });
-        Some(count.min(MAX_BLOCKS))
+        let count =
+            Some(self.count_mostly_passed(old.map(|it| it.1)).max(least)).filter(|&it| it > 0)?;
+        let most = self.sizes().segment_blocks;
+        archive.writing.due_age = Some(if count > most { age } else { age + period_ms });
+        Some(count.min(most))
+    }
+
+    /// How many of the first of these blocks to take, so that most of those have few entries that must stay in the index.
+    /// Such entries are written again, which a silent partition must not cause for all.
+    fn count_mostly_passed<'a>(&self, blocks: impl Iterator<Item = &'a Block>) -> usize {
+        let (end, mut passed, mut count) = (self.archiving_end(), 0, 0);
+        for (Block { summary, .. }, length) in blocks.zip(1..) {
+            if end == Time::MAX || summary.review.min(summary.last_expiry) < end {
+                passed += 1;
+                count = if 2 * passed >= length { length } else { count };
+            }
+        }
+        count
     }
 
     fn begin_attempt(&mut self, archive: &mut Archive) -> Option<Attempt> {
@@ -182,7 +214,7 @@ impl BlockStore {
             builder: Builder::new(self.ring.memory.clone(), tag, self.seed, full_ms),
             blocks,
             is_closed: false,
-            last_expiry: last_expiry.min(Time::MAX - 1),
+            last_expiry: last_expiry.min(self.archiving_end().saturating_sub(1)),
         })
     }
 
@@ -226,8 +258,8 @@ impl BlockStore {
         }
         let has_outliers = block.summary.last_expiry > *last_expiry;
         let (block, cutoff) = (self.ring.read(number).to_vec(), self.clocks.cutoff);
-        let mut add = |entry: Entry<'_>| {
-            if entry.expiry > *last_expiry || !cutoff.holds(entry.expiry, entry.born) {
+        let mut add_part = |entry: Entry<'_>| {
+            if !cutoff.holds(entry.expiry, entry.born) {
                 return;
             }
             let fingerprint = self.fingerprint(entry.key);
@@ -237,6 +269,11 @@ impl BlockStore {
             }
             for &(expiry, form, ref value) in &parts {
                 builder.add(fingerprint, Entry { expiry, form, value, ..entry });
+            }
+        };
+        let mut add = |entry: Entry<'_>| {
+            if entry.expiry <= *last_expiry {
+                entry.for_each_part(&mut add_part);
             }
         };
         // To look each key up would cost more than all the rest. An entry that was only written again does no harm.
