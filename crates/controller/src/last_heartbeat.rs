@@ -16,6 +16,8 @@ pub(crate) struct LastHeartbeat {
     pub following: BTreeSet<(TaskId, u32)>,
     /// The revisions of jobs of which it has a task or standby that has failed lately.
     pub failing: BTreeSet<(JobId, u32)>,
+    /// Those tasks themselves.
+    pub failing_tasks: BTreeSet<TaskId>,
     /// What its running tasks take.
     pub usage: Vec<(TaskId, Usage)>,
     /// The state of each running task that has mostly such as is fetched on demand.
@@ -49,6 +51,7 @@ impl LastHeartbeat {
             on_demand_bytes: on_demand_bytes.collect(),
             following: that(|it| it.phase == Phase::Following && it.hang.is_none()).collect(),
             failing: that(|it| it.error.is_some()).map(|(task, it)| (task.job, it)).collect(),
+            failing_tasks: that(|it| it.error.is_some()).map(|it| it.0).collect(),
             is_leaving: beat.leaving,
         }
     }

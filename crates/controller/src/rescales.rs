@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tagline_metadata::{Catalog, Change, WorkerId};
+use tagline_metadata::{Catalog, Change, Job, WorkerId};
 
 use super::last_heartbeat::LastHeartbeat;
 
@@ -27,10 +27,23 @@ impl Rescales {
         if is_slow_round {
             self.next_slow_round = now + SLOW_ROUND;
         }
-        let report_of =
-            |task| heartbeats.get(&catalog.assignments.get(&task)?.worker)?.handovers.get(&task);
+        let heartbeat_of = |task| heartbeats.get(&catalog.assignments.get(&task)?.worker);
+        let report_of = |task| heartbeat_of(task)?.handovers.get(&task);
+        let is_failing =
+            |task| heartbeat_of(task).is_some_and(|it| it.failing_tasks.contains(&task));
+        // There is no way back once the old tasks are told to close, and one that fails at a shuffled event never would.
+        let is_held_up = |job: &Job| {
+            let is_early =
+                job.lineage.rescale.iter().any(|it| it.replaced.is_some() && it.started == 0);
+            let old = is_early.then(|| catalog.outgoing(job)).flatten();
+            old.is_some_and(|old| {
+                old.tasks().any(|(task, _)| old.reads_only_shuffles(task) && is_failing(task))
+            })
+        };
         let jobs =
             catalog.jobs.values().filter(|job| is_slow_round || job.lineage.rescale.is_some());
-        jobs.flat_map(|job| catalog.advance_rescale(job, report_of)).collect()
+        jobs.filter(|job| !is_held_up(job))
+            .flat_map(|job| catalog.advance_rescale(job, report_of))
+            .collect()
     }
 }

@@ -36,7 +36,7 @@ pub use error::PlanError;
 pub use evolution::{Replacement, ReplacementSpec, Rollout};
 pub use graph::Params;
 pub use graph::cluster_format::ClusterFormat;
-pub use graph::keeping::OperatorIdentity;
+pub use graph::keeping::{InputTime, JobIdentity, OperatorFeed, OperatorIdentity};
 pub use json::{FlatObject, FlatValue, NotWhole, whole_number};
 pub use message::{Decoded, LogClocks, Message};
 pub use operators::as_of_join::AsOf;

@@ -23,7 +23,9 @@ pub use tagline_dataflow::{
 };
 pub use tagline_dataflow::{AsOf, PositionTimers, SortedLists, TableSource, VersionedTable};
 #[doc(hidden)]
-pub use tagline_dataflow::{ClusterFormat, DistinctSets, OperatorIdentity, Unfinished};
+pub use tagline_dataflow::{
+    ClusterFormat, DistinctSets, InputTime, JobIdentity, OperatorFeed, OperatorIdentity, Unfinished,
+};
 pub use tagline_dataflow::{FlatObject, FlatValue, JsonField, NumberedFields};
 pub use tagline_dataflow::{JobSpec, PlanError, Replacement, ReplacementSpec, Replay, RescaleSpec};
 pub use tagline_dataflow::{NotWhole, whole_number};

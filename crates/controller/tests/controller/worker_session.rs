@@ -190,8 +190,7 @@ fn a_controller_that_may_have_been_restored_hears_of_a_settled_task_only_once_th
     let task = *duties.tasks.keys().next().unwrap();
     let mut caller = Caller::paced(100);
     let step_after = |caller: &mut Caller, reconnections| {
-        let handover =
-            HandoverReport { step: HandoverStep::Settled, changelogs: [].into(), watermarks: None };
+        let handover = HandoverReport::at(HandoverStep::Settled);
         let report =
             TaskReport { handover: Some(handover), reconnections, ..TaskReport::default() };
         caller.attendant.report(task, report);

@@ -90,10 +90,7 @@ impl Job {
 impl Job {
     /// Says which operator each state belongs to, for a job that replaces this one. Without this, that goes by names.
     #[doc(hidden)]
-    pub fn identify_operators(
-        &mut self,
-        identities: impl Fn() -> Vec<crate::OperatorIdentity> + 'static,
-    ) {
-        self.graph.borrow_mut().identities = Some(Box::new(identities));
+    pub fn identify(&mut self, identify: impl Fn() -> crate::JobIdentity + 'static) {
+        self.graph.borrow_mut().identify = Some(Box::new(identify));
     }
 }

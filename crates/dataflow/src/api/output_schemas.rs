@@ -50,6 +50,11 @@ impl OutputSchema {
 }
 
 impl Output {
+    /// The parameter that has the id of its keys' schema, if those have one.
+    pub fn key_schema_param(&self) -> String {
+        format!("{KEY_SCHEMA_PARAM}{}", self.stream)
+    }
+
     /// The schemas of its values and its keys, each with its subject and the parameter that has its id.
     pub fn schemas(&self) -> impl Iterator<Item = (&OutputSchema, String, String)> {
         let (stream, values) = (&self.stream, (&self.schema, "value", OUTPUT_SCHEMA_PARAM));

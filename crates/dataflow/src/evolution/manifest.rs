@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tagline_state::schema::probe::Schema;
 
 use super::wording::given_names;
-use crate::graph::keeping::{Keeping, OperatorIdentity};
+use crate::graph::keeping::{InputTime, JobIdentity, Keeping, OperatorIdentity};
 use crate::graph::{Graph, NamedStore};
 use crate::plan::carryover::StoreId;
 use crate::watermark::Watermark;
@@ -17,6 +17,9 @@ pub(super) struct Manifest<'a> {
     /// How the events of each shuffle are stored, and those of each place that forwards.
     pub shuffled: Vec<Schema>,
     pub forwarded: Vec<Schema>,
+    /// As in a [`JobIdentity`]. A job in Rust has neither.
+    pub times: BTreeMap<String, InputTime>,
+    pub keys: BTreeMap<String, String>,
 }
 
 /// Stores that make sense only together.
@@ -56,7 +59,8 @@ impl StoreEntry<'_> {
 impl<'a> Manifest<'a> {
     pub fn of(graph: &'a Graph) -> Self {
         let mut types = graph.anatomies().into_iter().map(|(_, anatomy, _)| anatomy);
-        let identities = graph.identities.as_ref().map_or_else(Vec::new, |it| it());
+        let JobIdentity { operators: identities, times, keys } =
+            graph.identify.as_ref().map(|it| it()).unwrap_or_default();
         let (mut operators, mut counts) = (Vec::<OperatorEntry<'_>>::new(), BTreeMap::new());
         let inlets = graph.inlets.iter().filter(|it| it.is_timed_by_log);
         let timed_by_log = BTreeSet::from_iter(inlets.map(|it| it.stream.as_str()));
@@ -82,7 +86,8 @@ impl<'a> Manifest<'a> {
             stores.push(StoreEntry { id, state, part, key, value, sources, timed_by_log });
         }
         let shuffled = types.by_ref().take(graph.shuffles.len()).collect();
-        Self { graph, operators, shuffled, forwarded: types.take(graph.forwards.len()).collect() }
+        let forwarded = types.take(graph.forwards.len()).collect();
+        Self { graph, operators, shuffled, forwarded, times, keys }
     }
 
     /// The shuffles that bring events with this clock to a stage.
@@ -96,8 +101,8 @@ impl<'a> Manifest<'a> {
 impl<'a> OperatorEntry<'a> {
     fn new(graph: &'a Graph, mut identity: OperatorIdentity, is_named: bool) -> Self {
         let settings = identity.names.iter().flat_map(|name| settings_of(graph, name)).collect();
-        let joins = graph.table_joins.iter().filter(|it| identity.names.contains(&it.0));
-        identity.tables.extend(joins.map(|it| graph.inlets[it.1].stream.clone()));
+        let joins = graph.table_joins.iter().filter(|it| identity.names.contains(&it.name));
+        identity.tables.extend(joins.map(|it| graph.inlets[it.inlet].stream.clone()));
         Self { identity, is_named, settings, stores: Vec::new() }
     }
 }

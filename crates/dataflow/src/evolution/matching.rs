@@ -7,6 +7,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::manifest::{Manifest, OperatorEntry, StoreEntry};
+use super::pairing::counterparts;
 use crate::START_PARAM;
 use crate::api::INPUT_PARAM;
 use crate::graph::annex::AnnexKind;
@@ -82,32 +83,10 @@ impl<'a> Matching<'a> {
                 .is_some_and(|it| it.identity.takes_events_of(&old.identity))
                 && verdict.pairs().filter(|it| !it.0.is_lasting()).count() == transit;
             verdict.judge(why_unlike);
+            verdict.judge(|pair| self.why_timed_otherwise(pair));
             verdict
         };
-        self.old.operators.iter().zip(self.counterparts()).map(verdict).collect()
-    }
-
-    /// Operators that are alike in every detail are paired first. Others are paired only if there is no choice.
-    fn counterparts(self) -> Vec<Option<&'a OperatorEntry<'a>>> {
-        let is_akin = |a: &OperatorEntry<'_>, b: &OperatorEntry<'_>| {
-            (a.is_named, &a.identity.essence) == (b.is_named, &b.identity.essence)
-        };
-        let mut free = Vec::from_iter(&self.new.operators);
-        let mut found = Vec::from_iter(self.old.operators.iter().map(|old| {
-            let is_same = |it: &&_| is_akin(old, it) && old.identity.detail == it.identity.detail;
-            free.iter().position(is_same).map(|at| free.remove(at))
-        }));
-        let left =
-            Vec::from_iter(self.old.operators.iter().zip(&found).filter(|it| it.1.is_none()));
-        let left = Vec::from_iter(left.into_iter().map(|it| it.0));
-        for (old, found) in self.old.operators.iter().zip(&mut found).filter(|it| it.1.is_none()) {
-            let [rivals, candidates] = [&left, &free]
-                .map(|all| Vec::from_iter(all.iter().copied().filter(|it| is_akin(old, it))));
-            if let ([_], &[only]) = (&rivals[..], &candidates[..]) {
-                *found = Some(only);
-            }
-        }
-        found
+        self.old.operators.iter().zip(counterparts(self.old, self.new)).map(verdict).collect()
     }
 
     fn why_changed(self, old: &OperatorEntry<'_>, new: &OperatorEntry<'_>) -> Option<String> {
@@ -124,10 +103,20 @@ impl<'a> Matching<'a> {
                 old.settings.join(", "),
                 new.settings.join(", ")
             ))
+        } else if old.identity.tables != new.identity.tables {
+            Some("it would get another table".into())
         } else {
-            (old.identity.tables != new.identity.tables)
-                .then(|| "it would get another table".into())
+            new.identity.objection_to_state_of(&old.identity)
         }
+    }
+
+    fn why_timed_otherwise(self, (old, _): StorePair<'_>) -> Option<String> {
+        let differs = |input: &&&str| {
+            let [was, would_be] = [self.old, self.new].map(|it| it.times.get(**input));
+            was.zip(would_be).is_some_and(|(was, would_be)| was.column != would_be.column)
+        };
+        let input = old.sources.iter().flatten().find(differs).filter(|_| old.follows_time())?;
+        Some(format!("it would go by another time in {input}"))
     }
 
     /// The new operators that get no state.

@@ -8,8 +8,10 @@
 //!
 //! A change that does not fit the job's tasks is made by a [`Replacement`], which gives it new ones.
 
+mod description;
 mod manifest;
 mod matching;
+mod pairing;
 mod replacement;
 mod rewiring;
 mod rollout;

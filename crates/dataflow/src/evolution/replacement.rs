@@ -7,6 +7,7 @@ use tagline_metadata::{Access, Catalog, Edit, Job, Plan, Release, ReplacementPla
 use tagline_state::schema::facts::{escaped, values_of};
 
 use super::SchemaHistory;
+use super::description::Description;
 use super::manifest::{Manifest, sources_of};
 use super::matching::{Matching, Verdict};
 use super::succession::first_history;
@@ -17,6 +18,9 @@ use crate::initial_values;
 use crate::plan::binding::Binding;
 use crate::plan::carryover::{Carryover, KeptStore};
 use crate::plan::{JobSpec, PlannedJob};
+
+/// The first format in which an old job can go on reading its tables for the events that wait for those.
+const TABLE_WAIT_FORMAT: u32 = 23;
 
 /// The job that is to take another's place.
 #[derive(Clone, Debug, Default)]
@@ -69,6 +73,7 @@ impl Replacement {
         }
         let manifests = graphs.each_ref().map(Manifest::of);
         let matching = Matching { old: &manifests[0], new: &manifests[1] };
+        check_keys(matching)?;
         let mut verdicts = matching.verdicts();
         for verdict in verdicts.iter_mut().filter(|_| spec.reprocesses) {
             verdict.refusal = Some("the new job reads its inputs again".into());
@@ -101,30 +106,48 @@ impl Replacement {
             positions: positions.collect(),
             ..Carryover::default()
         };
-        carryover.watermarks = kept_watermarks(&graphs, &verdicts, &carryover.positions);
+        let is_same_code = definition.code() == *code
+            && (graphs[0].identify.is_some() || graphs[0].fixed == graphs[1].fixed);
+        carryover.watermarks =
+            kept_watermarks(matching, is_same_code, &verdicts, &carryover.positions);
+        if catalog.format() >= TABLE_WAIT_FORMAT {
+            let wait = carryover.finished_joins(&graphs[0]).map(|it| it.wait).max();
+            carryover.table_wait = wait;
+        }
         let is_unannounced = |it: &String| graphs[0].announces_more_than(&graphs[1], it);
         carryover.unannounced =
             uses(&plan, Access::Write).into_iter().filter(is_unannounced).collect();
         carryover.parents = parents(&graphs, [&old, &new], &carryover);
 
         let schema_history = history(job, &plan, &graphs[1], &carryover)?;
-        let (mut changes, mut losses) = describe_streams(&job.plan, &plan, &graphs[1], &carryover);
-        describe_state(matching, &verdicts, catalog, (&mut changes, &mut losses));
-        let is_flushed =
-            |it: usize| old.sorts(&graphs[0], it) && !carryover.shuffles.contains_key(&it);
-        if (0..graphs[0].shuffles.len()).any(is_flushed) {
-            changes.push(
-                "has the old job first take the events that wait for other partitions' time".into(),
-            );
-        }
+        let mut description = Description::new(matching, &carryover);
+        description.add_streams(&job.plan, &plan);
+        description.add_state(&verdicts);
+        description.add_waiting_events(&verdicts, &old);
+        let Description { changes, losses, .. } = description;
         let (from, carryover) = ((job.id, job.revision), format::encode(&carryover));
         let edit = Edit::ReplaceJob(ReplacementPlan { from, plan, schema_history, carryover });
         Ok(Self { edit, changes, losses })
     }
 }
 
-fn uses(plan: &Plan, access: Access) -> BTreeSet<String> {
+pub(super) fn uses(plan: &Plan, access: Access) -> BTreeSet<String> {
     plan.streams.iter().filter(|it| it.access == access).map(|it| it.name.clone()).collect()
+}
+
+/// A key with other bytes would neither replace nor delete its earlier row, and may go to another partition.
+fn check_keys(Matching { old, new }: Matching<'_>) -> Result<(), PlanError> {
+    for (stream, was) in &old.keys {
+        let is_written = new.graph.outputs.iter().any(|it| it.stream == *stream);
+        let would_be = new.keys.get(stream).map_or("left out", String::as_str);
+        if is_written && was != would_be {
+            return refuse(format!(
+                "the keys of {stream} are {was} and would be {would_be}, so a new row would not replace its key's \
+                 old one; insert into a new table"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// The new job takes the misplaced events that are on their way, so it must expect the same ones.
@@ -186,20 +209,26 @@ fn reread_tables(matching: Matching<'_>, verdicts: &mut [Verdict<'_>]) -> BTreeS
     }
 }
 
-/// A watermark goes on if the old job went by it, unless it would then show another kind of time.
+/// A watermark goes on if state that is kept goes by it, or if the new job would have come to the same one. Closures
+/// cannot be compared, so in Rust that takes the same code.
 fn kept_watermarks(
-    graphs: &[Graph; 2],
+    Matching { old, new }: Matching<'_>,
+    is_same_code: bool,
     verdicts: &[Verdict<'_>],
     positions: &BTreeSet<String>,
 ) -> BTreeSet<String> {
     let timed = verdicts.iter().flat_map(Verdict::kept).filter(|it| it.1.follows_time());
     let needed = BTreeSet::from_iter(timed.flat_map(|it| it.1.sources.iter().flatten().copied()));
-    let time = |it: &SourceNode| (it.is_timed_by_log, it.follows_log_clock);
+    let time = |it: &SourceNode| (it.is_timed_by_log, it.follows_log_clock, it.lateness);
     let is_kept = |stream: &&String| {
-        let [old, new] =
-            graphs.each_ref().map(|it| it.inlets.iter().find(|it| it.stream == **stream));
-        let is_alike =
-            old.zip(new).is_some_and(|(old, new)| old.clock.is_awaited() && time(old) == time(new));
+        let [was, now] =
+            [old, new].map(|it| it.graph.inlets.iter().find(|it| it.stream == **stream));
+        let is_alike = was.zip(now).is_some_and(|(was, now)| {
+            let has_same_times = is_same_code && old.times.get(*stream) == new.times.get(*stream);
+            was.clock.is_awaited()
+                && time(was) == time(now)
+                && (was.is_timed_by_log || has_same_times)
+        });
         is_alike || needed.contains(stream.as_str())
     };
     positions.iter().filter(is_kept).cloned().collect()
@@ -285,70 +314,4 @@ fn history(
     };
     Binding::new(&history, graph).or_else(refuse)?;
     Ok(history.to_bytes())
-}
-
-/// The changes and the losses among the job's streams.
-fn describe_streams(
-    old: &Plan,
-    new: &Plan,
-    graph: &Graph,
-    carryover: &Carryover,
-) -> (Vec<String>, Vec<String>) {
-    let (mut changes, mut losses) = (Vec::new(), Vec::new());
-    let [before, after] = [old, new].map(|it| uses(it, Access::Read));
-    changes.extend(before.union(&after).map(|stream| {
-        match (before.contains(stream), after.contains(stream)) {
-            _ if carryover.positions.contains(stream) => {
-                format!("reads on in {stream} from where the old job stops")
-            }
-            (true, true) => format!("reads {stream} again, as a new job would"),
-            (true, false) => format!("no longer reads {stream}"),
-            (false, _) => format!("begins to read {stream}, as a new job would"),
-        }
-    }));
-    let [before, after] = [old, new].map(|it| uses(it, Access::Write));
-    changes.extend(after.difference(&before).map(|stream| format!("begins to write {stream}")));
-    for stream in before.difference(&after) {
-        let lines = if graph.dropped_outputs.contains(stream) { &mut changes } else { &mut losses };
-        lines.push(format!("no longer writes {stream}"));
-    }
-    (changes, losses)
-}
-
-fn describe_state(
-    matching: Matching<'_>,
-    verdicts: &[Verdict<'_>],
-    catalog: &Catalog,
-    (changes, losses): (&mut Vec<String>, &mut Vec<String>),
-) {
-    let graph = matching.new.graph;
-    for verdict @ Verdict { old, refusal, .. } in verdicts {
-        let (label, names, tables) =
-            (&old.identity.label, &old.identity.names, &old.identity.tables);
-        let is_whole =
-            |table: &String| catalog.stream(table).is_some_and(|it| it.cleanup.compacts());
-        let is_copy = matching.old.graph.table_joins.iter().any(|it| names[..] == [it.0.clone()]);
-        let mut drop = |name: &String, line| match graph.dropped_states.contains(name) {
-            true => changes.push(line),
-            false => losses.push(line),
-        };
-        match refusal {
-            Some(_) if is_copy && tables.iter().all(is_whole) => {
-                changes
-                    .push(format!("lets go of {label}, which is only a copy of a compacted table"));
-            }
-            Some(why) => drop(&names[0], format!("drops {label}, because {why}")),
-            None => {
-                for name in verdict.orphans().map(|it| &it.state.name) {
-                    drop(
-                        name,
-                        format!("drops state {name:?}, because the new job has none of that name"),
-                    );
-                }
-                changes.push(format!("keeps {label}"));
-            }
-        }
-    }
-    let empty = matching.empty_operators(verdicts).into_iter();
-    changes.extend(empty.map(|it| format!("starts {} empty", it.identity.label)));
 }

@@ -1,7 +1,9 @@
 //! What a job's stores are to a job that replaces it, and which of them make up one operator.
 
-use std::collections::BTreeSet;
+use std::any::Any;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use super::{Graph, OperatorContext};
 
@@ -21,37 +23,87 @@ pub(crate) enum Keeping {
     Scratch,
 }
 
-/// What a job that is made by a planner says of one of its operators, whose names mean nothing to another plan.
+/// What a job that is made by a planner says of itself, since its names mean nothing to another plan.
 #[doc(hidden)]
-#[derive(Clone, Debug, Default)]
+#[derive(Default)]
+pub struct JobIdentity {
+    /// Those of its operators that have state.
+    pub operators: Vec<OperatorIdentity>,
+    /// How each input gets its watermark.
+    pub times: BTreeMap<String, InputTime>,
+    /// For each output that has keys, all that decides their bytes, in words.
+    pub keys: BTreeMap<String, String>,
+}
+
+/// Digests of what decides an input's watermark.
+#[doc(hidden)]
+#[derive(Clone, Copy, PartialEq)]
+pub struct InputTime {
+    /// Where its events have their times from.
+    pub column: u64,
+    /// How far the watermark stays behind those, and when it moves without them.
+    pub delay: u64,
+}
+
+/// One operator of a [`JobIdentity`].
+#[doc(hidden)]
+#[derive(Clone, Default)]
 pub struct OperatorIdentity {
     /// The names of its states. Each also stands for those that add words to it.
     pub names: Vec<String>,
     /// What a user would call it.
     pub label: String,
-    /// Two operators that have the same can go on from each other's lasting state.
+    /// Two operators that have the same compute the same. Their feeds decide whether state can go over.
     pub essence: String,
-    /// The same for the events that wait for it.
-    pub events: String,
-    /// All that is done to those events before it, and all after it. One of the two must stay the same, or an event
-    /// would be treated as by neither job.
-    pub surroundings: [String; 2],
-    /// Tells apart those of one job that have the same essence.
+    /// It is the same only for operators before which nothing differs.
     pub detail: String,
+    /// What sets its events apart from those of others with its essence, such as the conditions that they have met.
+    pub marks: BTreeSet<u64>,
+    /// An operator that is known only by its name has none.
+    pub feed: Option<Rc<dyn OperatorFeed>>,
     /// The inputs all of whose records it needs, as it does those of a table.
     pub tables: BTreeSet<String>,
 }
 
+/// What comes before an operator and after it. Its methods take the feed of an old operator with the same essence.
+#[doc(hidden)]
+pub trait OperatorFeed: Any {
+    /// Why that one's lasting state would mean something else here.
+    fn objection_to_state_of(&self, old: &dyn OperatorFeed) -> Option<String>;
+
+    /// Whether the events that wait for that one can be taken here.
+    fn takes_events_of(&self, old: &dyn OperatorFeed) -> bool;
+}
+
 impl OperatorIdentity {
-    /// Whether it can take the events that wait for `old`.
+    pub(crate) fn objection_to_state_of(&self, old: &Self) -> Option<String> {
+        self.feed.as_ref()?.objection_to_state_of(old.feed.as_deref()?)
+    }
+
     pub(crate) fn takes_events_of(&self, old: &Self) -> bool {
-        let mut surroundings = self.surroundings.iter().zip(&old.surroundings);
-        self.events == old.events && surroundings.any(|(new, old)| new == old)
+        let feeds = self.feed.as_deref().zip(old.feed.as_deref());
+        feeds.is_none_or(|(new, old)| new.takes_events_of(old))
     }
 }
 
-/// Gives the identities of a job's operators. Only a replacement needs them.
-pub(crate) type Identities = Box<dyn Fn() -> Vec<OperatorIdentity>>;
+/// Gives a job's identity. Only a replacement needs that.
+pub(crate) type Identify = Box<dyn Fn() -> JobIdentity>;
+
+/// A join to the versions of a table.
+pub(crate) struct TableJoin {
+    pub name: String,
+    /// The table's inlet.
+    pub inlet: usize,
+    /// How long after an event a version may be logged, and still count for it.
+    pub wait: Duration,
+}
+
+impl TableJoin {
+    /// The name of the store in which the events of a join wait for its table.
+    pub fn queue_of(join: &str) -> String {
+        format!("{join} waiting events")
+    }
+}
 
 impl Graph {
     /// Sets that of the store that was kept last.

@@ -381,9 +381,8 @@ pub struct Graph {
     /// Why an operator cannot be built as the job asks.
     pub(crate) refusal: Option<String>,
     /// Set if its states are not to be known by their names to a job that replaces it.
-    pub(crate) identities: Option<keeping::Identities>,
-    /// The name of each join to a table, with that table's inlet.
-    pub(crate) table_joins: Vec<(String, usize)>,
+    pub(crate) identify: Option<keeping::Identify>,
+    pub(crate) table_joins: Vec<keeping::TableJoin>,
     /// The part of its inputs that it takes.
     pub span: InputSpan,
     /// The types of the stores' keys and values, each under its subject.

@@ -12,6 +12,7 @@ use tagline_state::{Data, Grace, Key, Time};
 use super::delay_line::DelayLine;
 use super::versions::{Version, Versions};
 use crate::api::{AgedTimers, Birth, Counted, Either, Keyed, Out, Process, Stream, VersionedTable};
+use crate::graph::keeping::TableJoin;
 use crate::graph::{Downstream, InputGroup};
 use crate::watermark::Watermark;
 
@@ -54,7 +55,8 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
         let (graph, stage, event_key) = (stream.graph.clone(), stream.stage + 1, key_of.clone());
         graph.borrow_mut().constants.push((format!("join {name:?}"), format!("as of {as_of:?}")));
         let inlets = table.versions.inlets.iter();
-        graph.borrow_mut().table_joins.extend(inlets.map(|&inlet| (name.into(), inlet)));
+        let join = |&inlet| TableJoin { name: name.into(), inlet, wait: table.wait };
+        graph.borrow_mut().table_joins.extend(inlets.map(join));
         // The two shuffles form no group, so that no version waits in a sorter for the events' watermark.
         let events = stream.shuffle_by(stage, InputGroup::Ahead, move |event| event_key(event));
         let versions = table.versions.shuffle_by(stage, InputGroup::Ahead, |it| it.0.clone());
@@ -89,7 +91,7 @@ impl<K: Key, L: Data + Clone> Keyed<K, L> {
             state.divide_by_key();
             let place = graph.borrow().stores.len();
             let line = Rc::new(DelayLine {
-                queue: RefCell::new(state.queues(&format!("{name} waiting events"))),
+                queue: RefCell::new(state.queues(&TableJoin::queue_of(name))),
                 key_of,
                 wait_ns: Time::try_from(table.wait.as_nanos()).unwrap_or(Time::MAX),
                 frontier: versions.clock,

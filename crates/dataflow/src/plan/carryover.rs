@@ -4,11 +4,15 @@
 //! deleted. Both generations go by it, so whatever the new tasks do not take, the old ones finish or drop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::format;
+use tagline_log::format::{self, FieldSince};
 use tagline_metadata::Job;
 use tagline_state::encoding::DecodeError;
+
+use crate::graph::Graph;
+use crate::graph::keeping::TableJoin;
 
 /// A store's stage, and its place among that stage's stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,6 +43,9 @@ pub(crate) struct Carryover {
     pub unannounced: Vec<String>,
     /// For each new task, the indexes of the old ones that must close before it starts.
     pub parents: Vec<Vec<u32>>,
+    /// Set if the old job must finish events that wait for tables, to how far beyond its last event it reads those.
+    #[serde(with = "FieldSince::<23>")]
+    pub table_wait: Option<Duration>,
 }
 
 impl Carryover {
@@ -47,6 +54,14 @@ impl Carryover {
         job.replacement()
             .map(|it| format::decode(&it.carryover).map_err(|_| DecodeError))
             .transpose()
+    }
+
+    /// The `old` job's joins to tables whose waiting events do not go over, so that it must finish them.
+    pub fn finished_joins<'a>(&self, old: &'a Graph) -> impl Iterator<Item = &'a TableJoin> {
+        old.table_joins.iter().filter(|join| {
+            let queue = TableJoin::queue_of(&join.name);
+            self.stores.iter().all(|it| it.old_name != queue)
+        })
     }
 
     pub fn heir_of(&self, old: StoreId) -> Option<StoreId> {

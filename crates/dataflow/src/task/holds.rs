@@ -175,6 +175,7 @@ impl Task {
         if !self.hold_tracker.is_confirmed(&self.markers)
             || self.handover.has_ended()
             || self.handover.ended_stages > 0
+            || self.reads_only_tables()
         {
             return None;
         }

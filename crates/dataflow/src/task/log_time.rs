@@ -9,7 +9,7 @@ use tagline_state::Time;
 use tagline_state::encoding::take;
 
 use super::clock_jump::steady;
-use super::handover::raise_partition;
+use super::handover::{is_before_first_read, raise_partition};
 use super::inputs::Input;
 use super::operator_chain::settle;
 use super::{Task, TaskError};
@@ -76,6 +76,7 @@ impl Lanes {
                     &self[lane].graph.inlets[inlet]
                 && its_feed == feed
                 && clock.is_awaited()
+                && !is_before_first_read(received, tag, tick)
             {
                 let home = inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
                 let slack = if home == tick.shard { 0 } else { FOREIGN_TICK_MS };
@@ -105,6 +106,7 @@ impl Task {
                 && let SourceNode { idleness: Some(idleness), clock, .. } =
                     &mut self.lanes[lane].graph.inlets[inlet]
                 && its_feed == feed
+                && !is_before_first_read(&mut self.received, tag, tick)
             {
                 let (reading, furthest) =
                     (take::<Reading>(&mut &tick.data[..])?, self.inputs.furthest(tag));

@@ -52,6 +52,11 @@ impl Task {
                 if self.handover.has_ended_for(&slice, &self.inputs) {
                     continue;
                 }
+                if self.reads_only_tables() && self.passes_over(&slice)? {
+                    (position, self.step.fuel) =
+                        (position_of(slice.mark.stamp), self.step.fuel - 1);
+                    continue;
+                }
                 self.step.schemas.enter(feed);
                 if self.waits_for_clocks(feed, &slice, unpacker)? {
                     if self.step.awaits_schema() {
@@ -75,7 +80,9 @@ impl Task {
                 &self.handover,
                 &mut self.step,
             );
-            self.positions.iter_mut().for_each(|it| it.note_read(feed, position));
+            if !self.reads_only_tables() {
+                self.positions.iter_mut().for_each(|it| it.note_read(feed, position));
+            }
         }
         self.step.origin = None;
         self.outputs += self.step.outbox.items() - earlier_items;

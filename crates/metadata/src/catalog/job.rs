@@ -241,6 +241,11 @@ impl Job {
         used.filter_map(|(stream, partition)| self.tag(stream, partition))
     }
 
+    /// Whether one of its tasks is of a later stage than the first.
+    pub fn reads_only_shuffles(&self, task: TaskId) -> bool {
+        self.partitions(task, Access::Read).next().is_none()
+    }
+
     /// The tags in which one of its tasks receives shuffled events.
     pub fn shuffles(&self, task: TaskId) -> impl Iterator<Item = Tag> {
         let TaskPlan { home, shuffles, .. } = &self.plan.tasks[task.index as usize];

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{FieldSince, ShardId, Tag};
+use tagline_log::{FieldSince, ShardId, Stamp, Tag};
 
 use crate::{Catalog, CodeVersion, Job, JobId, Plan};
 
@@ -57,6 +57,9 @@ pub struct Rescale {
     /// Set if the new generation is a changed job, and not the same one with other tasks.
     #[serde(with = "FieldSince::<22>")]
     pub replaced: Option<ReplacedJob>,
+    /// The greatest [`HandoverReport::last_event`], once all old tasks have reported one.
+    #[serde(with = "FieldSince::<23>")]
+    pub last_event: Option<Stamp>,
 }
 
 /// What else sets the old generation apart, if the job is being replaced.
@@ -123,6 +126,17 @@ pub struct HandoverReport {
     /// Those of its partitions, once it has closed in a rescale that [gathers them](Rescale::gathers_watermarks).
     #[serde(with = "FieldSince::<22>")]
     pub watermarks: Option<InputWatermarks>,
+    /// The stamp of the last input record that it has taken, once it takes no others but those of tables. Only the old
+    /// tasks of a replacement report it, and only if events must be finished that wait for a table.
+    #[serde(with = "FieldSince::<23>")]
+    pub last_event: Option<Stamp>,
+}
+
+impl HandoverReport {
+    /// One that says nothing but the step.
+    pub fn at(step: HandoverStep) -> Self {
+        Self { step, changelogs: BTreeSet::new(), watermarks: None, last_event: None }
+    }
 }
 
 impl Job {

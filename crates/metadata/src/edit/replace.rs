@@ -59,6 +59,7 @@ impl Catalog {
             hands_over_time: true,
             gathers_watermarks: false,
             least_watermarks: None,
+            last_event: None,
             replaced: Some(ReplacedJob {
                 stream_spaces: old.stream_spaces.clone(),
                 revision: old.revision,

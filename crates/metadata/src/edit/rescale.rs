@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tagline_log::Tag;
+use tagline_log::{Stamp, Tag};
 
 use super::Rejection;
 use crate::{
@@ -60,6 +60,7 @@ impl Catalog {
             gathers_watermarks: self.format() >= 22 && self.grown_inputs(&plan).next().is_some(),
             least_watermarks: None,
             replaced: None,
+            last_event: None,
         };
         let [old, mut new] = generations(old, rescale, first_space, plan);
         if new.plan.release != old.plan.release {
@@ -209,14 +210,25 @@ impl Catalog {
                 && steps.iter().all(|&step| step >= Some(HandoverStep::Draining));
         let least_watermarks =
             rescale.least_watermarks.clone().or_else(|| least_watermarks(rescale, &report_of));
-        if (started, is_handed_over, &least_watermarks)
-            == (rescale.started, rescale.is_handed_over, &rescale.least_watermarks)
+        let last_event = rescale.last_event.or_else(|| last_event(&old, &report_of));
+        if (started, is_handed_over, &least_watermarks, last_event)
+            == (
+                rescale.started,
+                rescale.is_handed_over,
+                &rescale.least_watermarks,
+                rescale.last_event,
+            )
         {
             return Vec::new();
         }
         let mut new = job.clone();
-        old.lineage.rescale =
-            Some(Rescale { started, is_handed_over, least_watermarks, ..rescale.clone() });
+        old.lineage.rescale = Some(Rescale {
+            started,
+            is_handed_over,
+            least_watermarks,
+            last_event,
+            ..rescale.clone()
+        });
         new.lineage.rescale.clone_from(&old.lineage.rescale);
         let inputs = self.grown_inputs(&job.plan).filter(|_| is_handed_over);
         inputs.map(Change::from).chain([old.into(), new.into()]).collect()
@@ -250,6 +262,15 @@ fn least_watermarks<'a>(
         }
     }
     Some(least)
+}
+
+/// The last event that any task of the `old` generation has taken, once all have said.
+fn last_event<'a>(
+    old: &Job,
+    report_of: impl Fn(TaskId) -> Option<&'a HandoverReport>,
+) -> Option<Stamp> {
+    old.tasks()
+        .try_fold(Stamp::ZERO, |last, (task, _)| Some(last.max(report_of(task)?.last_event?)))
 }
 
 /// Deletes the old generation, if there is one, and keeps only the changelogs that are `needed`. Every

@@ -52,7 +52,7 @@ fn is_numeric(ty: Type) -> bool {
 #[derive(Clone, Copy)]
 pub(super) struct Formats {
     values: OutputFormat,
-    keys: OutputFormat,
+    pub keys: OutputFormat,
 }
 
 impl Formats {

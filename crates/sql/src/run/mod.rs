@@ -131,9 +131,10 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     let mut builder = Builder { scans, rejects, switch, ttl, choices: Choices::default() };
     let result = builder.input(roots.each_ref(), needs, plan.upsert_key());
     let plan = Rc::new(plan);
-    let (shared, choices) = (plan.clone(), builder.choices);
+    let key_encoding = binary::Formats::of(job).keys;
+    let (shared, choices) = (plan.clone(), Choices { key_encoding, ..builder.choices });
     // Nobody can tell whether a conversion has ended, so state counts as made by the former functions.
-    job.identify_operators(move || identity::operators(&shared, &roots[0], &choices));
+    job.identify(move || identity::identify(&shared, &roots[0], &choices));
     Some((plan, result, ttl))
 }
 

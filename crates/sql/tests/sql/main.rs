@@ -17,6 +17,7 @@ mod harness;
 mod hot_keys;
 mod keys;
 mod lookups;
+mod mutated_replacements;
 mod mutations;
 mod nested;
 mod over;

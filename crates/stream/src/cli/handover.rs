@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
+use tagline_metadata::status::TaskStatus;
 use tagline_metadata::{Admin, HandoverStep, JobId, Rejection};
 use tokio::time::{Instant, sleep};
 
@@ -37,6 +38,7 @@ impl Handover<'_> {
             {
                 return Ok(Err(failure));
             }
+            let mut old_failure = None;
             // The handover outlasts an election of the controller, and so does this.
             if let Some(catalog) = admin.catalog().await.ok().filter(|it| it.version >= version) {
                 let job = catalog.jobs.get(&id).ok_or_else(|| Rejection::Outdated(name.into()))?;
@@ -45,13 +47,24 @@ impl Handover<'_> {
                     return Ok(Ok(()));
                 }
                 ensure!(job.running, "{name} was stopped; its {noun} goes on when it is resumed");
+                let is_old = |it: &&TaskStatus| {
+                    job.lineage.rescale.iter().any(|old| old.from.id == it.id.job)
+                };
+                old_failure = status.tasks.iter().filter(is_old).find_map(|it| {
+                    let (task, error) = (&it.name, it.report.error.as_ref()?);
+                    Some(format!(
+                        ". The old task {task} fails ({error}). Call the {noun} off with `tagline job rescale {name} \
+                         --cancel`, or if it is too late for that, start workers whose old version is mended"
+                    ))
+                });
             }
             let steps = own().filter_map(|task| task.report.handover.as_ref());
             let done = steps.filter(|it| it.step >= HandoverStep::Draining).count();
             ensure!(
                 began.elapsed() < wait,
                 "only {done} of {tasks} new tasks have taken over so far. The {noun} goes on; see \
-                 `tagline job show {name}`"
+                 `tagline job show {name}`{}",
+                old_failure.unwrap_or_default()
             );
             bar.set_position(done as u64);
             sleep(POLL).await;

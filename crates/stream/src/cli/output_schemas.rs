@@ -4,9 +4,34 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use tagline_dataflow::graph::Graph;
-use tagline_metadata::{Admin, SchemaClient, SchemaName};
+use tagline_metadata::{Admin, Catalog, Job, SchemaClient, SchemaName};
 
 use crate::Params;
+
+/// Refuses to write the keys of a job's compacted output with another schema, or with another id of the same. A key
+/// would then neither replace nor delete its earlier row. `params` has the ids, once they are registered.
+pub(super) fn check_keys(
+    job: &Job,
+    graph: &Graph,
+    params: Option<&Params>,
+    catalog: &Catalog,
+) -> anyhow::Result<()> {
+    for output in &graph.outputs {
+        let (stream, param) = (&output.stream, output.key_schema_param());
+        let is_in_use = catalog
+            .stream(stream)
+            .is_some_and(|it| it.cleanup.compacts() && it.owner == Some(job.id));
+        let (was, has_schema) = (job.plan.release.params.get(&param), output.key_schema.is_some());
+        let is_same = was.is_some() == has_schema
+            && (!has_schema || params.is_none_or(|it| it.get(&param) == was));
+        ensure!(
+            is_same || !is_in_use,
+            "the keys of {stream} would be written with another schema or schema id, so a new row would not replace \
+             its key's old one; write a new stream"
+        );
+    }
+    Ok(())
+}
 
 pub(super) async fn register(
     admin: &Admin,

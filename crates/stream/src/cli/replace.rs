@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tagline_dataflow::graph::Graph;
-use tagline_metadata::{Admin, AdminError, Catalog, Edit, Job, Rejection};
+use tagline_metadata::{Admin, AdminError, Catalog, Edit, Job, Rejection, TaskId};
 
 use super::handover::Handover;
 use super::outputs::{Command, OutputClaim};
 use super::upgrade::submit;
 use crate::{Definition, Replacement, ReplacementSpec};
+
+pub(super) const MEND_FIRST: &str = "Only the job's present tasks can take the events that are on their way, so \
+    first mend it by an upgrade without --replace, or else remove it and start it anew";
 
 /// The options of a command that can replace a job.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -74,6 +77,7 @@ impl ReplaceRequest {
         copy: &mut Catalog,
     ) -> anyhow::Result<Replacement> {
         self.resolve(admin, copy).await?;
+        self.check_old_tasks(admin, copy).await?;
         let replacement = self.plan(known, copy)?;
         // Workers may yet be started, as they may for a job that is stopped.
         copy.dry_run(&Edit::StopJob(self.name.clone()))?;
@@ -86,8 +90,10 @@ impl ReplaceRequest {
     pub async fn replace(mut self, admin: &Admin, known: &[Definition]) -> anyhow::Result<String> {
         let catalog = admin.confirmed_catalog().await?;
         let graph = self.resolve(admin, &catalog).await?;
+        self.check_old_tasks(admin, &catalog).await?;
         self.check_losses(&self.plan(known, &catalog)?)?;
         super::output_schemas::register(admin, &graph, &mut self.spec.job.params).await?;
+        self.check_key_schemas(&graph, &catalog, true)?;
         let (replacement, name) = (self.plan(known, &catalog)?, &self.name);
         // Nothing depends on whether anybody reads it.
         _ = writeln!(stdout(), "{}", describe(name, &replacement));
@@ -116,7 +122,29 @@ impl ReplaceRequest {
         OutputClaim { job: name, outputs, taken_over, command: *command }
             .check(admin, catalog)
             .await?;
+        self.check_key_schemas(&graph, catalog, false)?;
         Ok(graph)
+    }
+
+    fn check_key_schemas(
+        &self,
+        graph: &Graph,
+        catalog: &Catalog,
+        has_ids: bool,
+    ) -> anyhow::Result<()> {
+        let Some(job) = catalog.job(&self.name) else { return Ok(()) };
+        let ids = has_ids.then_some(&self.spec.job.params);
+        super::output_schemas::check_keys(job, graph, ids, catalog)
+            .with_context(|| refusal(&self.name))
+    }
+
+    /// Refuses if a task fails that must first take all that has been sent to it.
+    async fn check_old_tasks(&self, admin: &Admin, catalog: &Catalog) -> anyhow::Result<()> {
+        let Some(job) = catalog.job(&self.name).filter(|it| it.lineage.rescale.is_none()) else {
+            return Ok(());
+        };
+        let failure = failure_among(admin, job, |task| job.reads_only_shuffles(task)).await;
+        failure.map_or(Ok(()), |it| bail!("{}: {it}. {MEND_FIRST}", refusal(&self.name)))
     }
 
     fn plan(&self, known: &[Definition], catalog: &Catalog) -> anyhow::Result<Replacement> {
@@ -136,6 +164,17 @@ impl ReplaceRequest {
         );
         Ok(())
     }
+}
+
+/// The failure of one of a job's tasks that pass a test, in words.
+pub(super) async fn failure_among(
+    admin: &Admin,
+    job: &Job,
+    test: impl Fn(TaskId) -> bool,
+) -> Option<String> {
+    let status = admin.brief_status().await;
+    let mut tasks = status.tasks.iter().filter(|it| it.id.job == job.id && test(it.id));
+    tasks.find_map(|it| Some(format!("its task {} fails ({})", it.name, it.report.error.as_ref()?)))
 }
 
 fn refusal(name: &str) -> String {

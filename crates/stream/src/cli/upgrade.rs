@@ -11,8 +11,9 @@ use tagline_metadata::{Admin, AdminError, CodeVersion, Edit, Evolution, Job, Rej
 use tokio::time::{Instant, sleep};
 
 use super::disk_check::check_disks;
+use super::output_schemas::{check_keys, register};
 use super::outputs::{Command, OutputClaim};
-use super::replace::{ReplaceOptions, ReplaceRequest};
+use super::replace::{MEND_FIRST, ReplaceOptions, ReplaceRequest, failure_among};
 use super::start::parameter;
 use crate::{Definition, JobSpec, PlanError, ReplacementSpec, Rollout};
 
@@ -87,9 +88,28 @@ impl UpgradeArgs {
         admin: &Admin,
         definitions: &[Definition],
     ) -> anyhow::Result<String> {
-        if self.replacing.replace {
-            return self.replace(admin, definitions).await;
+        if !self.replacing.replace {
+            return self.roll_out(admin, definitions).await;
         }
+        let job = find(admin, &self.job.name).await?;
+        let takes_shuffles = |task| job.shuffles(task).next().is_some();
+        let failure = failure_among(admin, &job, takes_shuffles).await;
+        let Some(failure) = failure.filter(|_| job.lineage.rescale.is_none()) else {
+            return self.replace(admin, definitions).await;
+        };
+        // The old tasks would never close, so the mended code must first get past the event in their place.
+        let name = self.job.name.clone();
+        let upgraded = self.roll_out(admin, definitions).await;
+        let upgraded = upgraded
+            .with_context(|| format!("{name} cannot be replaced: {failure}. {MEND_FIRST}"))?;
+        let upgraded = format!("{name} must be upgraded in place, since {failure}\n{upgraded}");
+        match !self.check && (self.reprocess || self.tasks.is_some()) {
+            true => Ok(upgraded + "\n" + &self.replace(admin, definitions).await?),
+            false => Ok(upgraded),
+        }
+    }
+
+    async fn roll_out(&self, admin: &Admin, definitions: &[Definition]) -> anyhow::Result<String> {
         let name = &self.job.name;
         for _ in 0..MAX_ATTEMPTS {
             let job = self.job.find_after_handover(admin).await?;
@@ -103,7 +123,9 @@ impl UpgradeArgs {
             let outputs = graph.outputs.iter().map(|it| it.stream.as_str()).collect();
             let (taken_over, command) = (&self.take_over, Command::JobUpgrade);
             let claim = OutputClaim { job: name, outputs, taken_over, command };
-            claim.check(admin, &admin.catalog().await?).await?;
+            let catalog = admin.catalog().await?;
+            claim.check(admin, &catalog).await?;
+            check_keys(&job, &graph, None, &catalog)?;
             if !self.skip_disk_check && may_hold_longer(&graph, &job, definitions) {
                 check_disks(admin, &job, &graph).await?;
             }
@@ -112,7 +134,8 @@ impl UpgradeArgs {
             }
             let mut rollout = rollout;
             if graph.outputs.iter().any(|it| it.schemas().next().is_some()) {
-                super::output_schemas::register(admin, &graph, &mut params).await?;
+                register(admin, &graph, &mut params).await?;
+                check_keys(&job, &graph, Some(&params), &catalog)?;
                 rollout = Rollout::upgrade(&job, &definition, &params, definitions)?;
             }
             params.retain(|name, _| self.params.iter().any(|it| it.0 == *name));

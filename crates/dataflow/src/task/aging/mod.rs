@@ -251,6 +251,14 @@ impl Task {
         Ok(true)
     }
 
+    /// Takes from a tick only how young the records after it are. It says nothing of how far the task has read.
+    pub(super) fn take_birth_from(&mut self, tick: &Slice) -> Result<(), TaskError> {
+        self.aging.ticks.raise_bound(tick)?;
+        self.aging.is_saved = false;
+        self.show_ticks();
+        Ok(())
+    }
+
     /// Gives the lanes of the first stage the age that follows from the ticks, as far as all that other
     /// tasks have to forward has arrived, and as far as the jobs that write its inputs have come.
     pub(super) fn show_ticks(&mut self) {

@@ -48,6 +48,12 @@ impl Ticks {
         Ok(notice.map(|it| it.fullness))
     }
 
+    pub fn raise_bound(&mut self, tick: &Slice) -> Result<(), DecodeError> {
+        let Reading { bound_ms, .. } = take(&mut &tick.data[..])?;
+        self.bound = self.bound.max(Time::try_from(bound_ms).map_err(|_| DecodeError)?);
+        Ok(())
+    }
+
     /// A task that has no partition holds nobody back.
     pub fn age(&self, inputs: &Inputs) -> Age {
         Age { logged: self.bound, settled: self.slowest(inputs).map_or(Time::MAX, |it| it.0) }

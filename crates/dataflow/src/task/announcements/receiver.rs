@@ -14,7 +14,7 @@ use super::{Announcement, tag_of};
 use crate::graph::InputGroup;
 use crate::message::{Message, WatermarkCap};
 use crate::plan::PlannedJob;
-use crate::task::handover::raise_partition;
+use crate::task::handover::{Inheritance, raise_partition};
 use crate::task::inputs::{Input, Inputs};
 use crate::task::operator_chain::OperatorChain;
 use crate::task::watermarks::ENDED;
@@ -237,8 +237,19 @@ impl AnnouncementReceiver {
 
     /// Goes on from the parent that had read the least. Its announcements cover no row that another had yet to read.
     /// Without an order between shards there may be no such parent, and the task reads them all again.
-    pub fn inherit<'a>(&mut self, parents: impl Iterator<Item = &'a Self> + Clone) {
-        for &Followed { tag, feed, .. } in self.inputs.iter().filter(|it| it.feed.is_ordered()) {
+    pub fn inherit<'a>(
+        &mut self,
+        parents: impl Iterator<Item = &'a Self> + Clone,
+        inheritance: impl Fn(usize) -> Inheritance,
+    ) {
+        let is_kept = |it: &&Followed| match inheritance(it.inlet) {
+            Inheritance::Nothing => false,
+            // The witnesses are in the old job's time.
+            Inheritance::Position => !it.moves_watermark,
+            Inheritance::All => true,
+        };
+        let inputs = self.inputs.iter().filter(|it| it.feed.is_ordered()).filter(is_kept);
+        for &Followed { tag, feed, .. } in inputs {
             let readers = parents.clone().filter(|it| it.inputs.iter().any(|it| it.tag == tag));
             let heard = readers.map(|it| it.progress(tag.space(), WriterProgress::clone));
             let least = heard.min_by_key(|it| it.as_ref().map(|it| it.read_through(feed)));

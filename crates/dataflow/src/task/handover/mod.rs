@@ -19,6 +19,7 @@ mod ancestors;
 mod old_inputs;
 mod parents;
 mod source_watermarks;
+mod table_wait;
 mod takeover;
 mod winding_down;
 
@@ -39,7 +40,10 @@ use crate::plan::carryover::Carryover;
 use ancestors::Ancestor;
 use old_inputs::OldSenders;
 use parents::Parent;
-pub(super) use source_watermarks::{raise_partition, resume_source_watermarks};
+pub(super) use source_watermarks::{
+    Inheritance, is_before_first_read, raise_partition, resume_source_watermarks,
+};
+use table_wait::TableWait;
 
 /// The slice with which a task ends each tag that it shuffles to. Any event is longer.
 const CLOSING: &[u8] = &[0];
@@ -127,6 +131,7 @@ pub(super) struct Handover {
     carryover: Option<Rc<Carryover>>,
     /// How many stages have [ended](winding_down), if it runs them all.
     pub ended_stages: usize,
+    table_wait: TableWait,
     /// The old changelogs that the catalog keeps, unless a rescale is under way. Each has its homes, if it was moved.
     kept_changelogs: Option<BTreeMap<Tag, Vec<ShardId>>>,
     /// Its [donors](Task::watermark_donors) come last.
@@ -157,6 +162,7 @@ impl Handover {
             closes: None,
             carryover: None,
             ended_stages: 0,
+            table_wait: TableWait::default(),
             kept_changelogs: None,
             parents: Vec::new(),
             follows_all: false,
@@ -220,6 +226,8 @@ impl Task {
             job.lineage.rescale.iter().any(|it| it.gathers_watermarks);
         self.handover.least_watermarks =
             job.lineage.rescale.as_ref().and_then(|it| it.least_watermarks.clone());
+        self.handover.table_wait.last_event =
+            job.lineage.rescale.as_ref().and_then(|it| it.last_event);
         self.handover.is_outgoing = job.is_outgoing();
         self.handover.closes = group.filter(|_| job.is_outgoing()).map(|group| group.drains);
         if self.handover.closes.is_some() && self.handover.carryover.is_none() {
@@ -246,6 +254,7 @@ impl Task {
                 let old_tags = self.handover.store.read(|saved| saved.old_tags.clone());
                 self.add_old_inputs(|tag| old_tags.contains(&tag));
                 self.handover.resume_winding_down(&self.markers);
+                self.resume_table_wait();
                 self.prepare_handover_report();
             }
         }
@@ -258,7 +267,7 @@ impl Task {
             _ if self.handover.is_loading => !self.is_fetching(),
             Phase::Inheriting => self.can_take_over(),
             Phase::Draining => self.is_drained(),
-            Phase::Settled => self.can_close(),
+            Phase::Settled => self.can_stop_taking_events() || self.can_close(),
             Phase::Closed => false,
         };
         is_due.then_some(Duration::ZERO)
@@ -272,8 +281,13 @@ impl Task {
         }
         let is_replaced =
             self.handover.carryover.is_some() && self.handover.phase == Phase::Settled;
-        if is_replaced && !self.handover.is_loading && !self.wind_down(now)? {
-            return Ok(false);
+        if is_replaced && !self.handover.is_loading {
+            if self.can_stop_taking_events() {
+                self.stop_taking_events(now);
+                return Ok(false);
+            } else if !self.wind_down(now)? {
+                return Ok(false);
+            }
         }
         match self.handover.phase {
             _ if self.handover.is_loading => self.handover.is_loading = false,
@@ -338,13 +352,12 @@ impl Task {
             _ => return,
         };
         let report = HandoverReport {
-            step,
             changelogs: self.handover.needed_changelogs(
                 &self.planned,
                 &self.lanes,
                 &self.changelog,
             ),
-            watermarks: None,
+            ..HandoverReport::at(step)
         };
         let earlier = self.handover.unsaved_report.replace((self.markers.end(), report));
         if let Some((_, report)) = earlier.filter(|&(place, _)| self.markers.is_saved_to(place)) {
@@ -357,12 +370,14 @@ impl Task {
         let Handover { phase, is_ready, unsaved_report, report, .. } = &self.handover;
         if *phase == Phase::Inheriting {
             let step = if *is_ready { HandoverStep::Ready } else { HandoverStep::Copying };
-            return Some(HandoverReport { step, changelogs: BTreeSet::new(), watermarks: None });
+            return Some(HandoverReport::at(step));
+        } else if let Some(report) = self.last_event_report() {
+            return Some(report);
         } else if let Some(watermarks) =
             self.handover.closing_watermarks(&self.inputs, &self.markers, &self.received)
         {
-            let (step, changelogs) = (HandoverStep::Settled, BTreeSet::new());
-            return Some(HandoverReport { step, changelogs, watermarks: Some(watermarks) });
+            let report = HandoverReport::at(HandoverStep::Settled);
+            return Some(HandoverReport { watermarks: Some(watermarks), ..report });
         }
         let saved = unsaved_report.as_ref().filter(|(place, _)| self.markers.is_saved_to(*place));
         saved

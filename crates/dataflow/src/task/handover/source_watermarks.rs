@@ -10,11 +10,12 @@
 
 use std::collections::BTreeMap;
 
-use tagline_log::Tag;
+use tagline_log::{Slice, Tag};
 use tagline_metadata::InputWatermarks;
 use tagline_state::{Table, Time};
 
 use super::parents::Parent;
+use crate::graph::position_of;
 use crate::task::Task;
 use crate::task::handover::Handover;
 use crate::task::inputs::Input;
@@ -25,9 +26,27 @@ use crate::task::plan::TaskPlan;
 use crate::task::watermarks::ENDED;
 use crate::watermark::Watermark;
 
+/// The first format in which a task saves from when on it has read a partition.
+const FIRST_READ_FORMAT: u32 = 23;
+
 /// A partition's key in [`Task::received`]. No stream has space 0, so it is above the number of any shuffle.
 fn key(partition: Tag) -> usize {
     (partition.space() as usize) << u32::BITS | partition.index() as usize
+}
+
+/// The key there of the position from which the job has read a partition, if that is later than its first tick.
+fn first_read_key(partition: Tag) -> usize {
+    1 << 63 | key(partition)
+}
+
+/// Whether a tick is from before the replacement with which the job began to read a partition afresh. A new job has
+/// no such ticks, so they must not show the pauses among the partition's earlier records.
+pub(in crate::task) fn is_before_first_read(
+    received: &mut Table<usize, Time>,
+    partition: Tag,
+    tick: &Slice,
+) -> bool {
+    received.get(&first_read_key(partition)).is_some_and(|it| position_of(tick.mark.stamp) < *it)
 }
 
 /// Raises a partition's watermark to a time that none of its records shows, and has the next commit keep that.
@@ -109,11 +128,31 @@ impl TaskPlan {
         ancestry.old.layout.stages[0].indexes().filter(|it| !parents.contains(it)).collect()
     }
 
-    /// Whether one of its inputs goes on from the watermark that it had in the old generation.
-    pub(super) fn keeps_watermark_of(&self, tag: Tag, lanes: &Lanes, inputs: &Inputs) -> bool {
-        let (_, Input::Source { inlet, .. }) = inputs.roles[&tag] else { return true };
-        self.carryover()
-            .is_none_or(|it| it.watermarks.contains(&lanes.graph().inlets[inlet].stream))
+    /// How much one of its inputs has of what the old generation knew of it.
+    pub(super) fn inheritance_of(&self, inlet: usize, lanes: &Lanes) -> Inheritance {
+        let stream = &lanes.graph().inlets[inlet].stream;
+        match self.carryover() {
+            Some(it) if !it.positions.contains(stream) => Inheritance::Nothing,
+            Some(it) if !it.watermarks.contains(stream) => Inheritance::Position,
+            _ => Inheritance::All,
+        }
+    }
+}
+
+/// What a new task takes over for one input. All that the task inherits about an input must go by this.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::task) enum Inheritance {
+    /// It is read as by a new job.
+    Nothing,
+    /// It is read on, but nothing is kept that was worked out from its events' times.
+    Position,
+    All,
+}
+
+impl Inheritance {
+    /// The watermark that a partition goes on from. One that has ended stays so, since no record would end it again.
+    pub fn watermark(self, old: Option<Time>) -> Option<Time> {
+        old.filter(|&it| self == Self::All || self == Self::Position && it >= ENDED)
     }
 }
 
@@ -129,7 +168,9 @@ impl Task {
     }
 
     pub(super) fn inherit_source_watermarks(&mut self, parents: &[Parent]) {
-        self.announcement_receiver.inherit(parents.iter().map(|it| &it.task.announcement_receiver));
+        let inheritance = |inlet| self.planned.inheritance_of(inlet, &self.lanes);
+        let receivers = parents.iter().map(|it| &it.task.announcement_receiver);
+        self.announcement_receiver.inherit(receivers, inheritance);
         let (mut saved, mut least) = (BTreeMap::new(), BTreeMap::<u32, Option<Time>>::new());
         for Parent { task, .. } in parents {
             task.received.for_each(|key, &time| saved.extend([(key, time)]));
@@ -140,13 +181,19 @@ impl Task {
         }
         let gathered = self.handover.least_watermarks.iter().flatten();
         least.extend(gathered.map(|(&space, &time)| (space, Some(time))));
-        for tag in self.lanes.source_clocks(&self.inputs).into_keys() {
-            if !self.planned.keeps_watermark_of(tag, &self.lanes, &self.inputs) {
-                continue;
-            }
+        let handover = parents.iter().map(|it| position_of(it.task.last_replayed.stamp)).max();
+        let marks_first_read = self.lanes.graph().cluster_format.has(FIRST_READ_FORMAT);
+        for (tag, _) in self.inputs.partitions() {
+            let (_, Input::Source { inlet, .. }) = self.inputs.roles[&tag] else { continue };
             let inherited = || least.get(&tag.space())?.filter(|&it| it < ENDED);
-            let time = saved.get(&key(tag)).copied().or_else(inherited);
+            let time =
+                inheritance(inlet).watermark(saved.get(&key(tag)).copied().or_else(inherited));
             time.into_iter().for_each(|time| self.received.insert(&key(tag), time));
+            let first_read = match inheritance(inlet) {
+                Inheritance::Nothing => handover.filter(|_| marks_first_read),
+                _ => saved.get(&first_read_key(tag)).copied(),
+            };
+            first_read.into_iter().for_each(|it| self.received.insert(&first_read_key(tag), it));
         }
     }
 }

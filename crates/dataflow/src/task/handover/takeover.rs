@@ -10,13 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_log::Tag;
 use tagline_state::StoreCopy;
 use tagline_state::encoding::DecodeError;
 
 use super::ancestors::take_over_arenas;
 use super::parents::Parent;
-use super::{Phase, Saved};
+use super::{Inheritance, Phase, Saved};
 use crate::api::Placement;
 use crate::api::arrivals::Arrivals;
 use crate::graph::OperatorContext;
@@ -197,14 +196,17 @@ impl Inputs {
         }
         for ((tag, shard), positions) in found {
             let readers = parents.iter().filter(|it| it.inputs.roles.contains_key(&tag)).count();
-            let is_known =
-                positions.len() == readers && planned.keeps_position_in(tag, lanes, self);
+            let inheritance = match self.roles.get(&tag) {
+                Some(&(_, Input::Source { inlet, .. })) => planned.inheritance_of(inlet, lanes),
+                Some(_) => Inheritance::All,
+                None => Inheritance::Nothing,
+            };
+            let is_known = positions.len() == readers && inheritance != Inheritance::Nothing;
             if let Some(mut least) =
                 positions.into_iter().min_by_key(|it| it.offset).filter(|_| is_known)
             {
-                if !planned.keeps_watermark_of(tag, lanes, self) {
-                    (least.watermark, least.uncapped) = (None, None);
-                }
+                least.watermark = inheritance.watermark(least.watermark);
+                least.uncapped = least.uncapped.filter(|_| inheritance == Inheritance::All);
                 self.set_position(tag, shard, least);
                 self.inherited.insert((tag, shard), least.stamp);
             }
@@ -218,16 +220,6 @@ impl TaskPlan {
         let (graph, new) = (&lanes[0].graph, &self.job.plan);
         let mut rescale = self.ancestry.iter().filter(|it| it.carryover.is_none());
         rescale.any(|it| graph.places_keys_anew(&it.old.job.plan, new))
-    }
-
-    /// Whether it goes on in one of its inputs from its parents' position.
-    fn keeps_position_in(&self, tag: Tag, lanes: &Lanes, inputs: &Inputs) -> bool {
-        match inputs.roles.get(&tag) {
-            Some(&(_, Input::Source { inlet, .. })) => self
-                .carryover()
-                .is_none_or(|it| it.positions.contains(&lanes.graph().inlets[inlet].stream)),
-            role => role.is_some(),
-        }
     }
 }
 
@@ -265,8 +257,11 @@ impl Task {
         finish_copies(&parents);
         // A job that is replaced leaves nothing in its shuffles.
         let shares_shuffles = self.planned.carryover().is_none();
+        let reads_on = self.planned.carryover().is_none_or(|it| !it.positions.is_empty());
         for parent in &tasks {
-            self.step.read_to = self.step.read_to.max(position_of(parent.last_replayed.stamp));
+            if reads_on {
+                self.step.read_to = self.step.read_to.max(position_of(parent.last_replayed.stamp));
+            }
             if shares_shuffles {
                 saved.closings.extend(parent.handover.store.read(|it| it.closings.clone()));
             }

@@ -1,6 +1,6 @@
 //! How the tasks of a job that is being replaced come to an end, with nothing left on its way between them.
 //!
-//! The first stage takes no more input, and a later one goes on until all of its senders have closed. The stage then
+//! The first stage takes no more input, once it has [read its tables](super::table_wait) far enough. A later one goes on until all of its senders have closed. The stage then
 //! does all that is due, and pushes on the waiting events that the new job will not take. No watermark rises for
 //! that, so whatever state goes over is as it would have been.
 //!
@@ -63,6 +63,7 @@ impl Task {
         self.handover.carryover.is_some()
             && !self.is_moving_state()
             && self.inputs.roles.iter().all(has_had_all)
+            && self.has_read_tables()
     }
 
     /// Takes a turn's worth of steps towards the end. Says whether the task can close now.

@@ -134,22 +134,25 @@ impl Executor {
     async fn execute(&self, mut actions: Vec<Action>) -> anyhow::Result<()> {
         let admin = || self.admin.get_or_try_init(|| self.cluster.connect());
         // Every statement is judged, after those before it, before any job starts.
-        if actions.iter().any(|it| matches!(it, Action::Insert(_))) {
+        let inserts = actions.iter().filter(|it| matches!(it, Action::Insert(_))).count();
+        let mut options = vec![self.jobs; actions.len()];
+        if inserts > 0 {
             let admin = admin().await?;
             let catalog = admin.catalog().await?;
             let mut copy = catalog.clone();
             check_right_to_jobs(admin).await?;
-            for action in &mut actions {
+            for (action, jobs) in actions.iter_mut().zip(&mut options) {
                 if let Action::Insert(insert) = action {
                     // A stream that the script itself creates has no producers, whichever of its jobs comes first.
                     let outputs = [&insert.stream, &insert.rejects].into_iter();
                     insert
                         .taken_over
                         .extend(outputs.filter(|it| catalog.stream(it).is_none()).cloned());
-                    let reads_again = self.jobs.replacing.replace && self.jobs.reprocess;
+                    *jobs = jobs.for_one_of(inserts, insert, &catalog);
+                    let reads_again = jobs.replacing.replace && jobs.reprocess;
                     startup::pin(insert, reads_again, admin.client(), &catalog).await?;
                     let name = insert.spec.name.as_deref().unwrap_or_default();
-                    if let Some(mut request) = self.jobs.request(insert, &copy)? {
+                    if let Some(mut request) = jobs.request(insert, &copy)? {
                         compaction::check_loses_nothing(insert, admin, &catalog, true).await?;
                         match self.jobs.check {
                             true => line(request.check(admin, &[SQL], &mut copy).await?)?,
@@ -165,7 +168,7 @@ impl Executor {
                     }
                     plan_to_run(insert, &copy)
                         .with_context(|| format!("the job {name} cannot start"))?;
-                    let args = start_args(insert, &copy, self.jobs.reprocess);
+                    let args = start_args(insert, &copy, jobs.reprocess);
                     ensure!(
                         args.is_ok() || catalog.job(name).is_some(),
                         "an earlier INSERT gives the job {name} another plan, so no job was started. \
@@ -182,13 +185,19 @@ impl Executor {
                 }
             }
         }
-        for action in actions {
+        for (action, jobs) in actions.into_iter().zip(options) {
             match action {
                 Action::Print(text) => line(text)?,
                 Action::Insert(_) | Action::Select(_) if self.jobs.check => {}
                 Action::Insert(insert) => {
-                    self.jobs.replace(admin().await?, &insert).await?;
-                    line(start(admin().await?, *insert, self.jobs.reprocess).await?)?;
+                    if self.jobs.reprocess && !jobs.reprocess {
+                        let name = insert.spec.name.as_deref().unwrap_or_default();
+                        line(format_args!(
+                            "{name} has not changed, so it does not read its input again"
+                        ))?;
+                    }
+                    jobs.replace(admin().await?, &insert).await?;
+                    line(start(admin().await?, *insert, jobs.reprocess).await?)?;
                 }
                 Action::Select(select) => select::run(admin().await?, &select, self.json).await?,
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_metadata::{Admin, Catalog};
+use tagline_metadata::{Admin, Catalog, Job};
 use tagline_sql::{Insert, PLAN_PARAM, SQL};
 use tagline_stream::cli::{ClaimingCommand, ReplaceOptions, ReplaceRequest};
 use tagline_stream::{JobSpec, ReplacementSpec};
@@ -17,7 +17,8 @@ pub(super) struct Options {
     #[command(flatten)]
     pub replacing: ReplaceOptions,
     /// Let a job read all input that is still kept, although a job that it replaces or one that was removed has
-    /// written results of that. It then writes those a second time
+    /// written results of that. It then writes those a second time. Of several statements' jobs, those that have not
+    /// changed go on as they are
     #[arg(long)]
     pub reprocess: bool,
     /// Only say what each replacement would keep and drop, and start no job
@@ -25,7 +26,23 @@ pub(super) struct Options {
     pub check: bool,
 }
 
+/// Whether a job runs just what a statement says.
+fn runs(job: &Job, insert: &Insert) -> bool {
+    let params = &job.plan.release.params;
+    // An earlier release's plan for the same query is replaced by today's.
+    insert.has_plan_of(params)
+        && params.get(PLAN_PARAM) == insert.spec.params.get(PLAN_PARAM)
+        && insert.has_settings_of(params)
+}
+
 impl Options {
+    /// Those for one of so many statements. A job that has not changed reads its input again only if it is the only one.
+    pub fn for_one_of(self, inserts: usize, insert: &Insert, catalog: &Catalog) -> Self {
+        let job = insert.spec.name.as_deref().and_then(|it| catalog.job(it));
+        let is_left_alone = inserts > 1 && job.is_some_and(|job| runs(job, insert));
+        Self { reprocess: self.reprocess && !is_left_alone, ..self }
+    }
+
     /// The replacement that a statement asks for, if its job exists and is to run something else.
     pub fn request(
         self,
@@ -42,11 +59,7 @@ impl Options {
             "the job {name} is a {}, and a query can replace only another query",
             release.code.kind
         );
-        // An earlier release's plan for the same query is replaced by today's.
-        let is_same = insert.has_plan_of(&release.params)
-            && release.params.get(PLAN_PARAM) == insert.spec.params.get(PLAN_PARAM)
-            && insert.has_settings_of(&release.params);
-        if is_same && (!self.reprocess || job.replacement().is_some()) {
+        if runs(job, insert) && (!self.reprocess || job.replacement().is_some()) {
             return Ok(None);
         }
         let standbys = insert.standbys.unwrap_or(job.plan.standbys);
