@@ -94,7 +94,9 @@ async fn delete(
         Some(kept) if kept.offset <= info.gaps.skip(offset) => kept.stamp.previous(),
         _ => Stamp::ZERO,
     };
-    let touched = through.max(info.live_survivors().map_or(Stamp::ZERO, |it| it.through));
+    let split = kept.filter(|it| it.offset < offset).map_or(Stamp::ZERO, |it| it.stamp);
+    let compacted = info.live_survivors().map_or(Stamp::ZERO, |it| it.through);
+    let touched = through.max(split).max(compacted);
     let whole = TagInfo { trimmed: info.gone_through(), ..info };
     let start = log_start(client, &whole).await?;
     if offset > start {
