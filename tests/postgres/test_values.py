@@ -54,6 +54,14 @@ class ValueTest(SinkFixture):
         self.send(*[(None, {"at": at}) for at in times], (times[-1], None))
         self.expect([(seconds, "Asia/Tokyo") for seconds in (0, 1, 60, 120, 3600)], "(SELECT extract(epoch FROM at), zone FROM zoned) t")
 
+    def test_an_offset_after_gmt_lies_to_the_east_and_is_refused_in_a_key(self) -> None:
+        self.prepare("eastward", "id timestamp PRIMARY KEY, at timestamptz, hour time, raw bytea")
+        self.cluster.run(*self.command("--key", "id", "--rejects", "eastward-rejects"))
+        times = ["1970-01-01 09:00:00 GMT+08:00", "1970-01-01 02:00:00 GMT+0100", "1970-01-01T03:00:00+02:00", "1970-01-01 00:00:00 Etc/GMT+1"]
+        self.send((None, {"id": times[0]}), *((None, {"id": n, "at": at, "hour": at, "raw": r"\xyz"}) for n, at in enumerate(times)))
+        self.expect([(3600, "01:00:00", rb"\xyz")] * len(times), "(SELECT extract(epoch FROM at), hour::text, raw FROM eastward) t")
+        self.assertEqual([it["offset"] for it in self.rejects()], [0])
+
     def test_a_type_without_a_zone_gets_a_time_in_utc_however_its_offset_is_written(self) -> None:
         self.prepare("zoneless", "at timestamp PRIMARY KEY, day date, hour time, ats timestamp[], zone text DEFAULT current_setting('TimeZone')")
         self.cluster.run(*self.command("--key", "at", "--rejects", "zoneless-rejects", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo")))

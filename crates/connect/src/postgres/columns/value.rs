@@ -1,5 +1,7 @@
 //! From one JSON value to the text that Postgres is given for it.
 
+mod time_text;
+
 use std::borrow::Cow;
 
 use jiff::SignedDuration;
@@ -58,6 +60,9 @@ pub fn text<'a>(column: &Column, text: Cow<'a, str>) -> Result<Cow<'a, str>, Str
         Kind::Timestamptz if column.rules > Rules::Format20 && lacks_offset(&text) => {
             Ok(format!("{text} UTC").into())
         }
+        Kind::Timestamptz | Kind::Timestamp | Kind::Date | Kind::Time if column.rules == Rules::Present => {
+            time_text::respell(column, text)
+        }
         Kind::Integer => Ok(plain_integer(&text).map_or(text, Cow::Owned)),
         // A tombstone's key is compared as it is given, and must equal what was stored.
         Kind::Varchar(chars) if text.ends_with(' ') => match text.char_indices().nth(chars) {
@@ -86,9 +91,15 @@ fn plain_integer(text: &str) -> Option<String> {
 
 fn is_bytea_syntax(text: &str) -> bool {
     let is_octal = |it: &str| matches!(it.as_bytes(), [b'0'..=b'3', b'0'..=b'7', b'0'..=b'7', ..]);
-    !text.contains('\0')
-        && (text.starts_with("\\x")
-            || text.split("\\\\").all(|it| it.split('\\').skip(1).all(is_octal)))
+    let is_pairs =
+        |it: &str| it.len().is_multiple_of(2) && it.bytes().all(|it| it.is_ascii_hexdigit());
+    match text.strip_prefix("\\x") {
+        Some(digits) => digits.split([' ', '\t', '\n', '\r']).all(is_pairs),
+        None => {
+            !text.contains('\0')
+                && text.split("\\\\").all(|it| it.split('\\').skip(1).all(is_octal))
+        }
+    }
 }
 
 /// Whether it is a date of ISO 8601, perhaps with a time, and has no offset or zone.
