@@ -70,12 +70,17 @@ impl PostgresTable {
         if progress.values().any(|(other, _)| other.cluster != owner.cluster) {
             return Err(Stop::Failed("some of its partitions belong to another cluster".into()));
         }
-        let cursors = progress.into_iter().map(|(at, (_, cursor))| (at, cursor)).collect();
+        let cursors: Cursors = progress.into_iter().map(|(at, (_, cursor))| (at, cursor)).collect();
         let Contents { mut last_records, readings, .. } =
             self.read_contents(cluster, &cursors, &old_keys).await?;
         let moves = Vec::from_iter(readings.iter().filter(|it| *it.1).map(|it| it.0.clone()));
         // This is asked after the read, during which a pass may have come.
-        if cluster.survey().await?.values().any(|it| !it.compacted.is_empty()) {
+        let survey = cluster.survey().await?;
+        // Nothing then names the row of a record that a later one has replaced.
+        if cursors.iter().any(|(at, it)| (1..survey[at].compacted.end).contains(&it.offset)) {
+            return Err(Stop::Failed("compaction has passed the table's offsets".into()));
+        }
+        if survey.values().any(|it| !it.compacted.is_empty()) {
             let readings = Vec::from_iter(readings.into_keys());
             self.drop_outdated(&mut last_records, &readings, &old_keys).await.map_err(unquoted)?;
         }
