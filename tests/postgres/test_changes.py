@@ -1,5 +1,6 @@
 """A sink goes by the table as it is in each transaction."""
 
+import time
 from decimal import Decimal
 
 from fixture import SinkFixture
@@ -137,6 +138,31 @@ class ChangeTest(SinkFixture):
         self.postgres.sql(self.await_error("old one's rows").rpartition("run: ")[2])
         self.expect([(1,), (2,)])
         self.expect([(-3,), (-2,), (-1,), (-1,), (0,)], "(SELECT record_offset FROM tagline_sink_rejected WHERE target = 'rebuilt'::regclass) t")
+
+    def test_it_stops_if_its_schema_is_swapped_for_one_with_a_copy_of_the_table(self) -> None:
+        self.prepare("swapped", "n int")
+        self.postgres.sql("CREATE SCHEMA live; ALTER TABLE swapped SET SCHEMA live")
+        self.addCleanup(self.postgres.sql, "DROP SCHEMA IF EXISTS live, former CASCADE")
+        self.addCleanup(self.cluster.attempt, "sink", "remove", "swapped")
+        self.cluster.run(*self.command(table="live.swapped"))
+        self.send((None, {"n": 1}))
+        self.expect([(1,)], "live.swapped")
+        self.postgres.sql("ALTER SCHEMA live RENAME TO former; CREATE SCHEMA live; CREATE TABLE live.swapped AS TABLE former.swapped")
+        self.send((None, {"n": 2}))
+        self.postgres.sql(self.await_error("old one's rows").rpartition("run: ")[2])
+        self.expect([(1,), (2,)], "live.swapped")
+
+    def test_it_stops_if_the_table_has_kept_its_rows_and_lost_all_its_offsets(self) -> None:
+        self.prepare("orphan", "n int")
+        self.cluster.run(*self.command())
+        self.send((None, {"n": 1}))
+        self.expect([(1,)])
+        # The changelog must have the cursor.
+        time.sleep(2)
+        self.postgres.sql("; ".join(f"DELETE FROM tagline_sink_{it} WHERE target = 'orphan'::regclass" for it in ("progress", "rejected")))
+        self.await_error("offsets are gone")
+        self.postgres.sql("TRUNCATE orphan")
+        self.expect([(1,)])
 
     def test_no_statement_outlives_its_transaction_since_a_pooler_may_change_the_session(self) -> None:
         self.postgres.sql("""CREATE FUNCTION older() RETURNS bigint LANGUAGE sql

@@ -3,6 +3,7 @@
 import time
 from functools import partial
 
+from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic, TopicPartition
 from fixture import SinkFixture
@@ -92,6 +93,30 @@ class GoingBackTest(SinkFixture):
         self.postgres.sql(statement)
         self.expect([(2,), (3,)])
 
+    def test_no_deletion_hides_the_rest_of_a_batch_that_it_has_begun(self) -> None:
+        self.prepare("halfway", "n smallint")
+        self.cluster.run(*self.command("--rewind", "0s"))
+        self.send(*((None, {"n": n}) for n in (1, 100_000, 100_001)))
+        self.await_error("does not fit")
+        time.sleep(5)
+        admin = AdminClient({"bootstrap.servers": self.cluster.address})
+        (deletion,) = admin.delete_records([TopicPartition("halfway", 0, 2)]).values()
+        self.assertIn("POLICY_VIOLATION", str(deletion.exception(30)))
+
+    def test_it_stops_if_a_partition_that_was_added_in_its_absence_has_lost_records(self) -> None:
+        self.prepare("grown", "n int")
+        self.cluster.run(*self.command())
+        self.cluster.run("sink", "remove", "grown")
+        self.cluster.run("stream", "alter", "grown", "--partitions", "2")
+        write(self.cluster, "grown", 1, 1)
+        admin = AdminClient({"bootstrap.servers": self.cluster.address})
+        wait_for("the record to go", lambda: not any(it.exception(30) for it in admin.delete_records([TopicPartition("grown", 1, 1)]).values()))
+        write(self.cluster, "grown", 1, 2)
+        self.cluster.attempt(*self.command("--tasks", "2"))
+        wait_for("the error", lambda: "offsets 0 to 0 of partition 1" in self.cluster.run("sink", "show", "grown"))
+        self.postgres.sql(self.show()["tasks"][1]["error"].partition("run: ")[2])
+        self.expect([(2,)])
+
     def test_a_reject_is_written_once_and_stays_out_unless_the_table_is_filled_anew(self) -> None:
         self.prepare("strict", "n int")
         self.cluster.run(*self.command("--rejects", "strict-rejects", "--rewind", "0s"))
@@ -172,6 +197,54 @@ class SecondRestoreTest(SinkFixture):
             self.postgres.sql(f"DELETE FROM orders USING tagline_sink_progress WHERE _offset >= resume_offset; {statement}")
             restored.run("stream", "write", "orders", f'{{"n":{10 + n}}}')
             self.expect(rows, numbers)
+
+
+class UndonePartitionTest(SinkFixture):
+    def test_the_cut_takes_all_rows_of_a_partition_that_the_backup_lacks(self) -> None:
+        self.prepare("orders", "n int, _partition int, _offset bigint")
+        self.cluster.run(*self.command())
+        self.send((None, {"n": 1}))
+        self.cluster.run("backup", "--to", str(self.cluster.folder / "backup"))
+        self.cluster.run("sink", "remove", "orders")
+        self.cluster.run("stream", "alter", "orders", "--partitions", "2")
+        self.cluster.run(*self.command())
+        write(self.cluster, "orders", 1, 2)
+        self.expect([(1, 0, 0), (2, 1, 0)])
+        self.cluster.run("sink", "remove", "orders")
+        restored = Cluster("--workers", "1", "--worker-threads", "1", backup=self.cluster.folder / "backup")
+        self.addCleanup(restored.close)
+        statement = wait_for("the cut", partial(advice, restored))
+        self.postgres.sql(f"DELETE FROM orders USING tagline_sink_progress WHERE _partition = partition AND _offset >= resume_offset; {statement}")
+        restored.run("stream", "write", "orders", '{"n":2}')
+        self.expect([(1, 0), (2, 0)], "(SELECT n, _partition FROM orders) t")
+
+
+class UndoneStreamTest(SinkFixture):
+    def test_a_stream_that_is_made_again_in_another_space_waits_for_the_operator(self) -> None:
+        self.cluster.run("backup", "--to", str(self.cluster.folder / "backup"))
+        self.cluster.run("stream", "create", "scratch")
+        self.prepare("orders", "n int")
+        self.cluster.run(*self.command())
+        self.send((None, {"n": 1}))
+        self.expect([(1,)])
+        for others in ([], ["first", "second"]):
+            restored = Cluster("--workers", "1", "--worker-threads", "1", backup=self.cluster.folder / "backup")
+            self.addCleanup(restored.close)
+            for name in (*others, "orders"):
+                restored.run("stream", "create", name)
+            refusal = restored.attempt(*self.command()).stderr
+            self.assertIn("another stream of this name", refusal)
+        self.postgres.sql(f"TRUNCATE orders; {refusal.partition('run: ')[2]}")
+        restored.run(*self.command())
+        restored.run("stream", "write", "orders", '{"n":2}')
+        self.expect([(2,)])
+
+
+def write(cluster: Cluster, stream: str, partition: int, n: int) -> None:
+    producer = Producer({"bootstrap.servers": cluster.address, "enable.idempotence": True})
+    wait_for("the partition", lambda: partition in producer.list_topics(stream, 30).topics[stream].partitions)
+    producer.produce(stream, f'{{"n":{n}}}', partition=partition)
+    assert producer.flush(60) == 0
 
 
 def advice(cluster: Cluster) -> str:

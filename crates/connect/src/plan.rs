@@ -46,6 +46,12 @@ impl SinkLayout {
     }
 }
 
+/// What a [`SinkLayout::stream_id`] shares with all streams of its name in clusters of one ancestry, and its space.
+pub(crate) fn split_stream_id(id: &str) -> Option<(&str, u32)> {
+    let (family, space) = id.rsplit_once('/')?;
+    Some((family, space.parse().ok()?))
+}
+
 pub(crate) fn code() -> CodeVersion {
     CodeVersion::first("postgres-sink")
 }

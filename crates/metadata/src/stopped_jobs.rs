@@ -1,10 +1,16 @@
 //! Fencing the tasks of a job that has been stopped. Only a member of the cluster may do that.
 
+use std::time::Duration;
+
 use futures::TryFutureExt;
 use futures::future::join_all;
 use tagline_log::{Client, Command, Failure, ShardId};
 
 use crate::Catalog;
+
+/// The log cannot refuse a sink's commits, which go to a database. So a sink's task begins a transaction only
+/// this soon after it has sent a marker that the log took, and a stop waits for as long after its fence.
+pub const SINK_LEASE: Duration = Duration::from_secs(1);
 
 /// Has the log refuse the commits of a worker that has not heard of the stop, which made this `version`.
 /// Claims are versions too, so a later start is not hindered. An error names a shard that has not confirmed.
@@ -15,8 +21,7 @@ pub async fn fence(
     version: u64,
     token: u64,
 ) -> Result<(), (ShardId, Failure)> {
-    let job = catalog.job(name).filter(|it| !it.running && it.plan.connector.is_none());
-    let Some(job) = job else { return Ok(()) };
+    let Some(job) = catalog.job(name).filter(|it| !it.running) else { return Ok(()) };
     let mut fences = Vec::new();
     for job in catalog.outgoing(job).iter().chain([&**job]) {
         for (task, _) in job.tasks() {
@@ -25,5 +30,10 @@ pub async fn fence(
             fences.push(client.call(shard, fence).map_err(move |failure| (shard, failure)));
         }
     }
-    join_all(fences).await.into_iter().try_for_each(|outcome| outcome.map(drop))
+    join_all(fences).await.into_iter().try_for_each(|outcome| outcome.map(drop))?;
+    if job.plan.connector.is_some() {
+        // The task's clock may be slower.
+        tokio::time::sleep(SINK_LEASE + SINK_LEASE / 20).await;
+    }
+    Ok(())
 }

@@ -49,6 +49,17 @@ impl ProgressTable {
         Ok(Rules::of_format(rows[0].get::<_, i64>(0) as u32))
     }
 
+    /// The earliest [`History::began`] of the partitions that have a cursor.
+    pub async fn began(&self, session: &Session) -> Result<Option<Stamp>, Error> {
+        let Self { name, rejected, target, stream, .. } = self;
+        let sql = format!(
+            "SELECT min(coalesce(r.stamp, 0)) FROM {name} p LEFT JOIN {rejected} r
+             ON (r.target, r.stream, r.partition, r.record_offset) = (p.target, p.stream, p.partition, -1) WHERE {OWN}"
+        );
+        let rows = session.query(&sql, &[&target.oid, stream]).await?;
+        Ok(rows[0].get::<_, Option<i64>>(0).map(|it| Stamp(it as u64)))
+    }
+
     pub async fn histories(&self, session: &Session) -> Result<Histories, Error> {
         let sql = format!(
             "SELECT partition, stamp FROM {} p WHERE {OWN} AND partition = ANY($3) AND record_offset < 0

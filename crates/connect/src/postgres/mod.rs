@@ -9,6 +9,7 @@ mod blame;
 mod columns;
 mod conversion;
 mod history;
+mod identity;
 mod old_keys;
 mod policies;
 mod progress;
@@ -20,6 +21,7 @@ mod utc;
 mod writer;
 
 use futures::future::{join, join3};
+use tagline_log::Stamp;
 use tagline_metadata::{Admin, Job};
 use tokio::sync::watch;
 use tokio_postgres::Error;
@@ -71,6 +73,7 @@ impl PostgresTable {
         let (partitions, share) =
             (&job.plan.tasks[task as usize].partitions, (task, job.plan.tasks.len()));
         let progress = ProgressTable::open(&session, &target, stream_id, partitions, share).await?;
+        progress.check_no_undone_stream(&session, &owner.cluster).await?;
         // The check takes a lock, and would queue behind an `ALTER TABLE` that waits for a frozen task.
         progress.end_predecessors(&session, owner).await?;
         let writer = RowWriter::new(target.name.clone(), Description::default());
@@ -128,6 +131,18 @@ impl PostgresTable {
 impl Table for PostgresTable {
     async fn load(&mut self) -> Result<Progress, Stop> {
         Ok(self.progress.load(&self.session).await?)
+    }
+
+    async fn load_surplus(&mut self) -> Result<Progress, Stop> {
+        Ok(self.progress.load_surplus(&self.session).await?)
+    }
+
+    async fn began(&mut self) -> Result<Option<Stamp>, Stop> {
+        Ok(self.progress.began(&self.session).await?)
+    }
+
+    async fn check_has_offsets(&mut self) -> Result<(), Stop> {
+        self.progress.check_has_offsets(&self.session).await
     }
 
     async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop> {

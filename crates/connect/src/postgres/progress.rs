@@ -15,8 +15,8 @@ use super::session::{Parameter, Session};
 use super::{Target, application_name, literal, quote};
 use crate::sink::{Claim, Cursors, Owner, Progress, Rejected, SinkCursor, Stop};
 
-const NAME: &str = "tagline_sink_progress";
-const REJECTED: &str = "tagline_sink_rejected";
+pub const NAME: &str = "tagline_sink_progress";
+pub const REJECTED: &str = "tagline_sink_rejected";
 /// Every statement has the table as its first parameter, and the stream as its second.
 pub const OWN: &str = "p.target = $1::oid AND p.stream = $2";
 
@@ -32,19 +32,6 @@ const END_SESSIONS: &str = "
         WHEN (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
             AND (current_setting('is_superuser')::bool OR NOT (SELECT rolsuper FROM pg_roles WHERE oid = usesysid))
         THEN pg_terminate_backend(pid) IS NULL ELSE backend_xid IS NOT NULL END";
-
-/// Gives each other schema that has a table of progress, and whether the user sees all of it.
-const LIST_OTHERS: &str = "
-    SELECT nspname::text, has_schema_privilege(n.oid, 'USAGE')
-        AND has_table_privilege(c.oid, 'SELECT') AND NOT row_security_active(c.oid)
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relname = $1::name AND relkind = 'r' AND relpersistence <> 't' AND nspname <> $2
-    ORDER BY 1";
-
-/// Gives a row if the table may have some. Unlike a look at them, this needs no right.
-const FIND_PAGES: &str = "
-    SELECT FROM (SELECT $1 UNION SELECT relid FROM pg_partition_tree($1)) part(oid)
-    WHERE pg_relation_size(oid) > 0 LIMIT 1";
 
 /// The rows of one task.
 #[derive(Clone)]
@@ -102,86 +89,23 @@ impl ProgressTable {
         Ok(table)
     }
 
-    /// Fetches the rows that the target has left behind in any schema that it was moved from.
-    async fn follow_target(&self, session: &Session) -> Result<(), Stop> {
-        let Self { name, rejected, target, stream, .. } = self;
-        let own = format!("target = {} AND stream = {}", target.oid, literal(stream));
-        let mut has_searched_all = true;
-        for row in session.query(LIST_OTHERS, &[&NAME, &target.schema]).await? {
-            let (schema, is_readable) = (quote(row.get(0)), row.get::<_, bool>(1));
-            let fetch = |own: &str| {
-                format!(
-                    "WITH cursors AS (DELETE FROM {schema}.{NAME} p WHERE {own} RETURNING *), \
-                     records AS (DELETE FROM {schema}.{REJECTED} p WHERE {own} RETURNING *), \
-                     moved AS (INSERT INTO {rejected} SELECT * FROM records ON CONFLICT DO NOTHING) \
-                     INSERT INTO {name} AS p SELECT * FROM cursors ON CONFLICT (target, stream, partition) \
-                     DO UPDATE SET next_offset = excluded.next_offset, stamp = excluded.stamp \
-                     WHERE p.next_offset < excluded.next_offset"
-                )
-            };
-            if !is_readable {
-                has_searched_all = false;
-                continue;
-            }
-            let find = format!("SELECT FROM {schema}.{NAME} p WHERE {OWN}");
-            if session.execute(&find, &[&target.oid, stream]).await? == 0 {
-                continue;
-            }
-            match session.execute(&fetch(OWN), &[&target.oid, stream]).await {
-                Err(error) if error.code() == Some(&SqlState::INSUFFICIENT_PRIVILEGE) => {
-                    return Err(Stop::Failed(format!(
-                        "the table's offsets are in its earlier schema, and this user may not move them. Run: {};",
-                        fetch(&own)
-                    )));
-                }
-                outcome => outcome?,
-            };
-        }
-        if has_searched_all || !self.has_unexplained_rows(session).await? {
-            return Ok(());
-        }
-        let note = format!("{}, {}, -2, -1, 0", target.oid, literal(stream));
-        Err(Stop::Failed(format!(
-            "the table is not empty, and has no offsets for this stream. If it was moved, they are in its \
-             earlier schema, where this user may not read them: grant it USAGE on that schema, and SELECT \
-             on its {NAME}. If it never had this stream, run: INSERT INTO {rejected} VALUES ({note});"
-        )))
-    }
-
-    /// Whether the target may have rows, although its schema knows nothing of the stream being copied into it.
-    async fn has_unexplained_rows(&self, session: &Session) -> Result<bool, Error> {
-        let Self { name, rejected, target, stream, .. } = self;
-        let known = format!(
-            "SELECT FROM {name} p WHERE {OWN} UNION ALL SELECT FROM {rejected} p WHERE {OWN} LIMIT 1"
-        );
-        // In this order, since another task saves its offsets before it writes a row.
-        Ok(session.execute(FIND_PAGES, &[&target.oid]).await? > 0
-            && session.execute(&known, &[&target.oid, stream]).await? == 0)
-    }
-
-    /// A new table under the old name may be empty, or a copy. Only its maker knows which.
-    async fn check_not_replaced(&self, session: &Session) -> Result<(), Stop> {
-        let Self { name, rejected, target, stream, .. } = self;
-        let sql = format!(
-            "SELECT target::oid::text FROM {name} WHERE target <> $1::oid AND stream = $2 AND target_name = $3"
-        );
-        let Some(old) = session.query(&sql, &[&target.oid, stream, &target.name]).await?.pop()
-        else {
-            return Ok(());
-        };
-        let (old, table, stream) = (old.get::<_, &str>(0), literal(&target.name), literal(stream));
-        let rows = format!("WHERE target_name = {table} AND stream = {stream}");
-        Err(Stop::Failed(format!(
-            "the stream was copied to another table of this name. To fill the new one from the start, run: \
-             DELETE FROM {name} {rows}; If it has the old one's rows, run: UPDATE {name} SET target = \
-             {table} {rows}; UPDATE {rejected} SET target = {table} WHERE target = {old} AND stream = {stream};"
-        )))
-    }
-
     pub async fn load(&self, session: &Session) -> Result<Progress, Error> {
+        self.load_where(session, "partition = ANY($3)").await
+    }
+
+    /// The task's share of the partitions that the stream does not have.
+    pub async fn load_surplus(&self, session: &Session) -> Result<Progress, Error> {
+        let (index, tasks) = self.share;
+        self.load_where(
+            session,
+            &format!("partition % {tasks} = {index} AND partition <> ALL($3::int[])"),
+        )
+        .await
+    }
+
+    async fn load_where(&self, session: &Session, condition: &str) -> Result<Progress, Error> {
         let sql = format!(
-            "SELECT partition, cluster, claim, fence, next_offset, stamp FROM {} p
-             WHERE {OWN} AND partition = ANY($3)",
+            "SELECT partition, cluster, claim, fence, next_offset, stamp FROM {} p WHERE {OWN} AND {condition}",
             self.name
         );
         let rows = session.query(&sql, &[&self.target.oid, &self.stream, &self.partitions]).await?;

@@ -47,6 +47,8 @@ pub struct Changelog<'a, C: Cluster> {
     markers: VecDeque<(Stamp, SinkMarker)>,
     progress: Progress,
     held: BTreeMap<u32, Stamp>,
+    /// When the last request was sent by which the log has shown that the task is not fenced.
+    pub leased_ms: u64,
 }
 
 /// A key or a value, as a reject has it.
@@ -58,9 +60,11 @@ pub fn quote(field: &Option<Bytes>) -> Option<String> {
 impl<'a, C: Cluster> Changelog<'a, C> {
     /// Fences the task's earlier instances, and gives the records that they have rejected.
     pub async fn open(cluster: &'a C, claim: u64) -> Result<(Self, Listed), Stop> {
+        let leased_ms = cluster.now_ms();
         let (writer, fenced_at, slices) = cluster.fence(claim).await?;
         let (histories, markers, progress, held) = Default::default();
-        let mut changelog = Self { cluster, writer, fenced_at, histories, markers, progress, held };
+        let mut changelog =
+            Self { cluster, writer, fenced_at, histories, markers, progress, held, leased_ms };
         let mut listed = Listed::new();
         for slice in slices {
             let marker: SinkMarker = format::decode(&slice.data)
@@ -183,6 +187,7 @@ impl<'a, C: Cluster> Changelog<'a, C> {
         let stamp =
             self.cluster.append(&self.writer, format::encode(&marker).into(), batch).await?;
         self.remember(stamp, marker);
+        self.leased_ms = at_ms;
         Ok(())
     }
 

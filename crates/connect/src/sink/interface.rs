@@ -133,6 +133,15 @@ pub trait Table {
     /// The committed progress of the task's partitions.
     async fn load(&mut self) -> Result<Progress, Stop>;
 
+    /// The same for the task's share of the partitions that the stream does not have.
+    async fn load_surplus(&mut self) -> Result<Progress, Stop>;
+
+    /// When the table's present filling with the stream began, in any task. None if it has not.
+    async fn began(&mut self) -> Result<Option<Stamp>, Stop>;
+
+    /// Fails if the table may have rows, although the database knows nothing of the stream being copied into it.
+    async fn check_has_offsets(&mut self) -> Result<(), Stop>;
+
     /// Gives `owner` each partition that is still as it was seen, unless it belongs to another cluster or a
     /// higher claim. From then on, no earlier owner of those can commit.
     async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop>;

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use futures::future::{Either, select, try_join};
 use futures::lock::Mutex;
+use tagline_metadata::stopped_jobs::SINK_LEASE;
 use tagline_metadata::{Incident, Incidents, Phase, TaskReport};
 
 use changelog::Changelog;
@@ -64,6 +65,9 @@ pub async fn attempt(
 ) -> Result<Infallible, Stop> {
     takeover::check_owners(cluster, table, owner).await?;
     let (mut changelog, listed) = Changelog::open(cluster, owner.claim).await?;
+    if changelog.last_cursors().values().any(|it| it.offset > 0) {
+        table.check_has_offsets().await?;
+    }
     let confirmed_ms = Cell::new(cluster.now_ms());
     let starts = takeover::claim(cluster, table, owner, policy, changelog.fenced_at).await?;
     let committed = starts.iter().map(|(&at, start)| (at, start.cursor)).collect();
@@ -82,6 +86,7 @@ pub async fn attempt(
         limit,
         committed,
         confirmed_ms,
+        leased_ms: Cell::new(changelog.leased_ms),
         old_rejects,
         changelog: Mutex::new(changelog),
     };
@@ -101,6 +106,8 @@ struct Task<'a, C: Cluster> {
     /// When the database last showed that it has all that was committed. Holds go by this time, and
     /// not by the present, since it may have lost commits meanwhile.
     confirmed_ms: Cell<u64>,
+    /// The changelog's, as of the last upkeep or renewal, so that no row waits for its lock.
+    leased_ms: Cell<u64>,
     old_rejects: OldRejects,
     changelog: Mutex<Changelog<'a, C>>,
 }
@@ -138,6 +145,7 @@ impl<C: Cluster> Task<'_, C> {
     }
 
     async fn copy_rows(&self, table: &mut impl Table, mut batch: Rows) -> Result<(), Stop> {
+        self.renew_lease().await?;
         let count = batch.rows.len();
         let left_out = batch
             .rows
@@ -146,6 +154,17 @@ impl<C: Cluster> Task<'_, C> {
         let outcome = self.deliver(table, batch, left_out).await;
         self.limit.learn(count, outcome.is_ok());
         outcome
+    }
+
+    /// Fails if the sink has been stopped. A busy task's upkeep renews the lease before it ends.
+    async fn renew_lease(&self) -> Result<(), Stop> {
+        let age_ms = self.cluster.now_ms().abs_diff(self.leased_ms.get());
+        if Duration::from_millis(age_ms) >= SINK_LEASE {
+            let mut changelog = self.changelog.lock().await;
+            changelog.append(&self.committed(), Rejected::new(), None).await?;
+            self.leased_ms.set(changelog.leased_ms);
+        }
+        Ok(())
     }
 
     async fn confirm(&self, table: &mut impl Table) -> Result<(), Stop> {
@@ -266,6 +285,7 @@ impl<C: Cluster> Task<'_, C> {
         let mut changelog = self.changelog.lock().await;
         changelog.check_holds(&survey);
         changelog.note(&committed, consumed, settled_ms).await?;
+        self.leased_ms.set(changelog.leased_ms);
         self.cluster.report(|report| {
             report.lag = lag;
             if lag == 0 {

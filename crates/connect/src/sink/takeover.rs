@@ -3,7 +3,7 @@
 //! If they do not, the task stops and says which records differ. It also notes in the database where
 //! each partition would go on, so that an operator can mend the table and agree in one transaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::future::try_join_all;
@@ -19,7 +19,7 @@ use super::{
 const MAX_NAMED: usize = 16;
 
 /// Where a partition is read from.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Start {
     pub cursor: SinkCursor,
     /// The read begins with what is left of these offsets.
@@ -31,6 +31,7 @@ pub struct Start {
     /// the table has, and higher if it has lost records that the table needs.
     pub resume_offset: u64,
     tombstones_dropped_below: u64,
+    trimmed: Stamp,
 }
 
 /// Fails if the partitions belong to another cluster or to a later task. It fences nobody, so a backup
@@ -40,9 +41,16 @@ pub async fn check_owners(
     table: &mut impl Table,
     owner: &Owner,
 ) -> Result<(), Stop> {
-    let progress = table.load().await?;
+    let mut progress = table.load().await?;
+    // A restore has undone these. Those of this cluster were added since this task's sink was removed.
+    let mut undone = table.load_surplus().await?;
+    undone.retain(|_, (other, _)| other.cluster != owner.cluster);
+    progress.extend(undone.clone());
     if progress.values().any(|(other, _)| other.cluster != owner.cluster) {
-        let starts = compare(cluster, &progress, &table.histories().await?).await?;
+        let mut starts = compare(cluster, &progress, &table.histories().await?).await?;
+        for (at, (_, cursor)) in undone {
+            starts.insert(at, Start { cursor, ..Start::default() });
+        }
         conclude(table, owner, &progress, &starts, None).await?;
     }
     match progress.values().map(|(other, _)| other.claim).max().filter(|&it| it > owner.claim) {
@@ -51,7 +59,8 @@ pub async fn check_owners(
     }
 }
 
-/// Fences all earlier owners. A partition that is new to the table starts at its oldest record.
+/// Fences all earlier owners. A partition that is new to the table starts at its oldest record, unless it has
+/// lost records since the table began to be filled.
 pub async fn claim(
     cluster: &impl Cluster,
     table: &mut impl Table,
@@ -59,7 +68,7 @@ pub async fn claim(
     policy: Policy,
     fenced_at: Stamp,
 ) -> Result<BTreeMap<u32, Start>, Stop> {
-    let claim = prepare_claim(cluster, table, fenced_at).await?;
+    let (claim, agreeing) = prepare_claim(cluster, table, fenced_at).await?;
     if claim.seen.is_empty() {
         table.note_first_format(cluster.format().await?).await?;
     }
@@ -80,7 +89,7 @@ pub async fn claim(
     let starts = compare(cluster, &progress, &histories).await?;
     let (mut agreed, mut missed) = (Histories::new(), BTreeMap::new());
     for (&at, start) in starts.iter().filter(|(_, it)| it.resume_offset >= it.cursor.offset) {
-        if !claim.histories.contains_key(&at)
+        if !agreeing.contains(&at)
             && let Some(offsets) =
                 compacted_away(cluster, at, start, &histories[&at], policy).await?
         {
@@ -108,12 +117,15 @@ pub async fn claim(
 }
 
 /// A partition agrees with the log as that is now if it is new to the table, or if an operator has just
-/// said so. The claim wipes out the signs of either, so it saves the history too.
+/// said so. The claim wipes out the signs of either, so it saves the history too. It also gives those partitions.
+///
+/// One that the stream gained after the table was begun is not new in that sense: the table needs all its records.
 async fn prepare_claim(
     cluster: &impl Cluster,
     table: &mut impl Table,
     fenced_at: Stamp,
-) -> Result<Claim, Stop> {
+) -> Result<(Claim, BTreeSet<u32>), Stop> {
+    let began = table.began().await?;
     let (seen, mut saved) = (table.load().await?, table.histories().await?);
     let starts = locate_all(cluster, |at| match seen.get(&at) {
         None => Some(SinkCursor::default()),
@@ -124,18 +136,25 @@ async fn prepare_claim(
         Some((owner, cursor)) => (owner.fence == 0).then_some(*cursor),
     })
     .await?;
-    let (mut added, mut histories) = (Cursors::new(), Histories::new());
+    let (mut added, mut histories, mut agreeing) =
+        (Cursors::new(), Histories::new(), BTreeSet::new());
     for (at, start) in starts {
         let mut history = saved.remove(&at).unwrap_or_default();
         if !seen.contains_key(&at) {
-            added.insert(at, SinkCursor { offset: start.resume_offset, stamp: Stamp::ZERO });
             history = History { began: fenced_at, ..History::default() };
+            if began.is_some_and(|it| it < start.trimmed) {
+                added.insert(at, SinkCursor::default());
+                histories.insert(at, history);
+                continue;
+            }
+            added.insert(at, SinkCursor { offset: start.resume_offset, stamp: Stamp::ZERO });
         }
+        agreeing.insert(at);
         history.tombstones_dropped_below = start.tombstones_dropped_below;
         history.compacted_below = start.compacted.end;
         histories.insert(at, history);
     }
-    Ok(Claim { seen, added, histories })
+    Ok((Claim { seen, added, histories }, agreeing))
 }
 
 /// The offsets among which compaction has removed something that the table needs. What was gone when
@@ -288,6 +307,6 @@ async fn locate(
         _ => before_gap(&info.gaps, retained.max(info.expired_below).max(cursor.offset)),
     };
     let after = next.map_or(info.last, |it| it.stamp.previous());
-    let Extent { gaps, tombstones_dropped_below, .. } = info;
-    Ok(Start { cursor, compacted, after, gaps, resume_offset, tombstones_dropped_below })
+    let Extent { gaps, tombstones_dropped_below, trimmed, .. } = info;
+    Ok(Start { cursor, compacted, after, gaps, resume_offset, tombstones_dropped_below, trimmed })
 }

@@ -201,3 +201,36 @@ fn after_a_restore_the_rows_past_the_proposed_cut_are_just_those_that_the_stream
     }
     assert!(cuts >= seeds().count() / 2);
 }
+
+#[test]
+fn a_task_that_has_not_heard_of_its_stop_copies_nothing_that_comes_after_its_lease() {
+    for seed in seeds() {
+        let world = RefCell::new(World {
+            rng: SmallRng::seed_from_u64(seed),
+            now_ms: 1,
+            failure_rate: 0.0,
+            logs: vec![Log::default()],
+            database: Database::default(),
+            crashes: 0,
+            lock: None,
+        });
+        let member = || Member { world: &world, cluster: 0, report: RefCell::default() };
+        let (errors, mut context) = (RefCell::default(), Context::from_waker(Waker::noop()));
+        let mut task = run_task(member(), 1, [false, false], &errors).boxed_local();
+        let mut run_for = |time: Duration| {
+            for _ in 0..time.as_millis() {
+                world.borrow_mut().now_ms += 1;
+                assert!(task.poll_unpin(&mut Context::from_waker(Waker::noop())).is_pending());
+            }
+        };
+        world.borrow_mut().produce(0.0);
+        run_for(SINK_LEASE);
+        let (copied, stopper) = (world.borrow().logs[0].records.clone(), member());
+        let mut fence = stopper.fence(2).boxed_local();
+        while fence.poll_unpin(&mut context).is_pending() {}
+        run_for(SINK_LEASE);
+        world.borrow_mut().produce(0.0);
+        run_for(SINK_LEASE);
+        assert_eq!(world.borrow().database.rows, copied, "seed {seed}");
+    }
+}

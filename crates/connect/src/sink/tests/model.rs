@@ -316,6 +316,23 @@ impl Table for Connection<'_> {
         self.run(|world| Some(world.database.progress.clone())).await
     }
 
+    async fn load_surplus(&mut self) -> Result<Progress, Stop> {
+        Ok(Progress::new())
+    }
+
+    async fn began(&mut self) -> Result<Option<Stamp>, Stop> {
+        let began =
+            |it: &Database, at: &u32| it.histories.get(at).map_or(Stamp::ZERO, |it| it.began);
+        self.run(|World { database, .. }| {
+            Some(database.progress.keys().map(|at| began(database, at)).min())
+        })
+        .await
+    }
+
+    async fn check_has_offsets(&mut self) -> Result<(), Stop> {
+        Ok(())
+    }
+
     async fn claim(&mut self, owner: &Owner, claim: &Claim) -> Result<(), Stop> {
         self.run(|World { database, lock, .. }| {
             for at in claim.seen.keys().chain(claim.added.keys()) {
