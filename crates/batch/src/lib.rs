@@ -35,6 +35,7 @@ mod number;
 pub mod plain_text;
 mod recompression;
 mod record;
+pub mod time;
 mod unpacker;
 pub mod varint;
 

@@ -57,11 +57,12 @@ pub enum Change {
         subject: String,
         mode: Option<Mode>,
     },
-    /// These two tell more of a schema of a followed registry, whose versions are not copied.
+    /// A subject of a schema of a followed registry, whose versions are not copied.
     AddUse {
         id: u32,
         subject: String,
     },
+    /// Another guid or digest by which a schema is found.
     AddGuid {
         id: u32,
         guid: Digest,
@@ -230,6 +231,18 @@ impl Contents {
         let refers = |it: &Reference| it.version == version && it.subject == subject;
         let ids = live.map(|it| it.id).filter(|id| self.schemas[id].references.iter().any(refers));
         BTreeSet::from_iter(ids).into_iter().collect()
+    }
+
+    /// The same, with those that have been deleted.
+    pub fn all_referrers(&self, subject: &str, version: u32) -> Vec<u32> {
+        let id = self.version(subject, Some(version), true).map(|it| it.1).ok();
+        let refers =
+            |it: &Reference| (Some(it.id), it.version, &*it.subject) == (id, version, subject);
+        self.schemas
+            .iter()
+            .filter(|it| it.1.references.iter().any(refers))
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// The name and text of all that these references lead to, each after those that it refers to.

@@ -60,6 +60,10 @@ pub enum RegistryError {
 }
 
 impl RegistryError {
+    pub(crate) fn list_too_long() -> Self {
+        Self::BadRequest("the list is too long: give a limit and an offset".into())
+    }
+
     /// Its first three digits are the HTTP status.
     pub fn code(&self) -> u32 {
         match self {

@@ -16,6 +16,8 @@ mod readers;
 mod rights;
 mod rules;
 mod store;
+#[cfg(test)]
+mod tests;
 mod upstream;
 
 use std::io;

@@ -97,9 +97,7 @@ impl Desk {
                 (Err(refusal), _) => Err(refusal),
                 (Ok(()), Some(follower)) => follower.register(&self.store, subject, texts).await?,
                 (Ok(()), None) => {
-                    let (format, text, references) = (texts.format, texts.text.clone(), Vec::new());
-                    let offer =
-                        Offer { format, text, references, id: None, version: None, guid: None };
+                    let offer = Offer::new(texts.format, texts.text.clone());
                     let (author, subject) = (caller.clone(), subject.to_owned());
                     let register = move |it: &Contents, clock| {
                         rules::register(it, clock, &author, &subject, &offer)

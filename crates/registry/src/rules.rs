@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use tagline_schema::Format;
+use tagline_schema::{Format, Parsed};
 
-use crate::canonical::digest;
+use crate::canonical::{digests, with_short_maps};
 use crate::compatibility::{Level, conflicts};
 use crate::contents::{Change, Contents, Digest, Mode, Reference, Schema, Whole};
 use crate::error::{RegistryError, Result};
@@ -13,6 +13,8 @@ use crate::rights::Caller;
 
 /// Above Kafka's longest topic with a record's full name.
 const MAX_SUBJECT_BYTES: usize = 1000;
+/// How many of a subject's latest versions a lookup parses, if no digest leads to its schema.
+const SEARCHED_VERSIONS: usize = 10;
 
 /// A request's answer, which holds once its changes are saved.
 pub type Decision<T> = (T, Vec<Change>);
@@ -28,11 +30,26 @@ pub struct Offer {
     pub id: Option<u32>,
     pub version: Option<u32>,
     pub guid: Option<Digest>,
+    /// Whether its sender numbers Protobuf's messages as if no entry of a map were spelled out.
+    pub is_normalized: bool,
+}
+
+/// An offer that has been parsed.
+pub struct Examined {
+    schema: Schema,
+    pub whole: Whole,
+    identity: Digest,
 }
 
 impl Offer {
-    /// Finds its references, which the caller must be allowed to see, and parses it.
-    pub fn examine(&self, contents: &Contents, caller: &Caller) -> Result<(Schema, Whole)> {
+    /// A schema that refers to no other, and is not imported.
+    pub fn new(format: Format, text: String) -> Self {
+        let (references, id, version, guid, is_normalized) = Default::default();
+        Self { format, text, references, id, version, guid, is_normalized }
+    }
+
+    /// Finds its references, which the caller must be allowed to see.
+    fn find_references(&self, contents: &Contents, caller: &Caller) -> Result<Vec<Reference>> {
         let mut references = Vec::new();
         for (name, subject, version) in self.references.iter().cloned() {
             caller.check_sees(&subject)?;
@@ -44,34 +61,94 @@ impl Offer {
             }
             references.push(Reference { name, subject, version, id });
         }
-        let whole = contents.parse(self.format, &self.text, &references)?;
-        let digest = digest(&self.text, &whole, &references)?;
-        let (format, text, guid) = (self.format, self.text.clone(), self.guid.unwrap_or(digest));
-        Ok((Schema { format, text, references, digest, guid }, whole))
+        Ok(references)
+    }
+
+    /// Fails if records could not be read by it. It may still break its language's rules.
+    pub fn examine(&self, contents: &Contents, caller: &Caller) -> Result<Examined> {
+        let (format, references) = (self.format, self.find_references(contents, caller)?);
+        let (mut text, mut whole) =
+            (self.text.clone(), contents.parse(format, &self.text, &references)?);
+        if let Parsed::Protobuf(file, slots) = &whole.parsed
+            && self.is_normalized
+            && let Some(short) = with_short_maps(file, slots)
+        {
+            (whole, text) = (contents.parse(format, &short, &references)?, short);
+        }
+        let digests = digests(&text, &whole, &references)?;
+        let is_taken = contents.id_of(&digests.stored).is_some();
+        let guid = self.guid.unwrap_or(if is_taken { digests.identity } else { digests.stored });
+        let schema = Schema { format, text, references, digest: digests.stored, guid };
+        Ok(Examined { schema, whole, identity: digests.identity })
+    }
+
+    /// The version that has this very text, with its id. Finding it takes no parsing.
+    pub fn find_verbatim(
+        &self,
+        contents: &Contents,
+        caller: &Caller,
+        subject: &str,
+    ) -> Option<(u32, u32)> {
+        let references = self.find_references(contents, caller).ok()?;
+        let may_change = self.is_normalized && self.format == Format::Protobuf;
+        let mut versions = contents.versions(subject, false).into_iter().filter(|_| !may_change);
+        versions.rfind(|&it| {
+            let stored = &contents.schemas[&it.1];
+            (stored.format, &stored.text, &stored.references)
+                == (self.format, &self.text, &references)
+                && self.allows(it)
+        })
+    }
+
+    fn allows(&self, (version, id): (u32, u32)) -> bool {
+        self.id.is_none_or(|it| it == id) && self.version.is_none_or(|it| it == version)
     }
 }
 
-/// The subject's latest version that has this schema, with its id.
-pub fn find(
-    contents: &Contents,
-    subject: &str,
-    schema: &Schema,
-    with_deleted: bool,
-) -> Option<(u32, u32)> {
-    let versions = contents.versions(subject, with_deleted);
-    versions.into_iter().rfind(|(_, id)| contents.schemas[id].digest == schema.digest)
-}
+impl Examined {
+    /// Whether a digest leads to the schema with this id, and that is this one.
+    fn is_found_as(&self, contents: &Contents, id: u32) -> bool {
+        let digest = self.schema.digest;
+        contents.id_of(&self.identity) == Some(id)
+            || contents.schemas[&id].digest == digest
+                && (digest == self.identity || self.is(contents, id))
+    }
 
-/// The version and id of an offer that has been registered before.
-pub fn known(
-    contents: &Contents,
-    subject: &str,
-    offer: &Offer,
-    schema: &Schema,
-) -> Option<(u32, u32)> {
-    find(contents, subject, schema, false).filter(|&(version, id)| {
-        offer.id.is_none_or(|it| it == id) && offer.version.is_none_or(|it| it == version)
-    })
+    /// Whether the schema with this id is this one, whatever digest it was stored with.
+    fn is(&self, contents: &Contents, id: u32) -> bool {
+        let Schema { text, references, .. } = &*contents.schemas[&id];
+        let stored = contents.parse_stored(id).and_then(|it| digests(text, &it, references));
+        stored.is_ok_and(|it| it.identity == self.identity)
+    }
+
+    /// The subject's latest version that has this schema, with its id.
+    fn find(&self, contents: &Contents, subject: &str, with_deleted: bool) -> Option<(u32, u32)> {
+        contents
+            .versions(subject, with_deleted)
+            .into_iter()
+            .rfind(|it| self.is_found_as(contents, it.1))
+    }
+
+    /// The same, also for a Protobuf schema that was stored without its identity, and with another order of fields.
+    pub fn search(
+        &self,
+        contents: &Contents,
+        subject: &str,
+        with_deleted: bool,
+    ) -> Option<(u32, u32)> {
+        self.find(contents, subject, with_deleted).or_else(|| {
+            let latest =
+                contents.versions(subject, with_deleted).into_iter().rev().take(SEARCHED_VERSIONS);
+            latest
+                .filter(|_| self.schema.format == Format::Protobuf)
+                .find(|it| self.is(contents, it.1))
+        })
+    }
+
+    /// The version and id, if the offer has been registered before.
+    pub fn known(&self, contents: &Contents, subject: &str, offer: &Offer) -> Option<(u32, u32)> {
+        self.find(contents, subject, false).filter(|&it| offer.allows(it))
+    }
 }
 
 /// Why the schema could not be the subject's next version.
@@ -106,9 +183,9 @@ pub fn register(
     subject: &str,
     offer: &Offer,
 ) -> Result<Decision<(u32, u32)>> {
-    let (schema, whole) = offer.examine(contents, caller)?;
+    let new = offer.examine(contents, caller)?;
     let is_imported = contents.mode(subject) == Mode::Import;
-    if let Some(known) = known(contents, subject, offer, &schema) {
+    if let Some(known) = new.known(contents, subject, offer) {
         return Ok((known, Vec::new()));
     }
     check_writable(contents, subject)?;
@@ -120,9 +197,8 @@ pub fn register(
         (true, Some(id)) => {
             // The id is everybody's, and records of any stream may have it.
             caller.check(tagline_metadata::Right::Admin, "")?;
-            let is_other =
-                |id| contents.schemas.get(&id).is_some_and(|it| it.digest != schema.digest);
-            if is_other(id) || contents.id_of(&schema.guid).is_some_and(is_other) {
+            let is_other = |id| contents.schemas.contains_key(&id) && !new.is(contents, id);
+            if is_other(id) || contents.id_of(&new.schema.guid).is_some_and(is_other) {
                 return refuse(format!("another schema has the id {id}, or that guid"));
             } else if all_versions.iter().any(|it| it.0 == version && it.1 != id) {
                 return refuse(format!("another schema is version {version} of '{subject}'"));
@@ -131,21 +207,34 @@ pub fn register(
         }
         (true, None) => return refuse(format!("Subject {subject} is in import mode: give an id")),
         (false, None) if version == next_version => {
-            let found = objections(contents, subject, &whole)?;
+            let candidates = [new.identity, new.schema.digest].map(|it| contents.id_of(&it));
+            let earlier =
+                candidates.into_iter().flatten().find(|&it| new.is_found_as(contents, it));
+            if earlier.is_none() {
+                new.whole.parsed.check()?;
+            }
+            let found = objections(contents, subject, &new.whole)?;
             if !found.is_empty() {
                 return Err(RegistryError::Incompatible(subject.into(), found));
             }
-            contents.id_of(&schema.digest).map_or_else(|| new_id(contents, clock), Ok)?
+            earlier.map_or_else(|| new_id(contents, clock), Ok)?
         }
         (false, _) => return refuse(format!("Subject {subject} is not in import mode")),
     };
     if version > MAX_ID {
         return Err(RegistryError::InvalidVersion(version.to_string()));
     }
-    let is_new = !contents.schemas.contains_key(&id);
-    let added = is_new.then(|| Change::AddSchema { id, schema: Arc::new(schema), is_imported });
-    let listed = Change::AddVersion { subject: subject.into(), version, id };
-    Ok(((version, id), added.into_iter().chain([listed]).collect()))
+    let Examined { schema, identity, .. } = new;
+    let (mut changes, mut keys) = (Vec::new(), vec![identity, schema.guid]);
+    keys.dedup();
+    if !contents.schemas.contains_key(&id) {
+        keys.retain(|it| ![schema.digest, schema.guid].contains(it));
+        changes.push(Change::AddSchema { id, schema: Arc::new(schema), is_imported });
+    }
+    let unknown = keys.into_iter().filter(|it| contents.id_of(it).is_none());
+    changes.extend(unknown.map(|guid| Change::AddGuid { id, guid }));
+    changes.push(Change::AddVersion { subject: subject.into(), version, id });
+    Ok(((version, id), changes))
 }
 
 fn new_id(contents: &Contents, clock: IdClock) -> Result<u32> {
@@ -201,7 +290,9 @@ fn deletion(
     is_permanent: bool,
 ) -> Result<Change> {
     check_writable(contents, subject)?;
-    match contents.referrers(subject, version) {
+    // Consumers fetch a reference by its version, for as long as they meet records of a schema that has it.
+    let referrers = if is_permanent { Contents::all_referrers } else { Contents::referrers };
+    match referrers(contents, subject, version) {
         ids if ids.is_empty() => {
             Ok(Change::DeleteVersion { subject: subject.into(), version, is_permanent })
         }

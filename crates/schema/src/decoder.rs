@@ -5,10 +5,10 @@ use std::sync::Arc;
 use crate::avro::Avro;
 use crate::json::Json;
 use crate::layout::{Layout, Pass, Result, Scratch, TypeId};
-use crate::protobuf::Protobuf;
+use crate::protobuf::{Files, Protobuf};
 use crate::{
-    Column, DecodeError, Format, MAX_JSON_BYTES, MessagePath, Parsed, Projection, Reading,
-    SchemaError, Source, render,
+    Column, DecodeError, Format, MAX_JSON_BYTES, MessagePath, Projection, Reading, SchemaError,
+    Source, render,
 };
 
 /// Reads the records that were written with one schema. Clones share their tables.
@@ -35,15 +35,25 @@ macro_rules! with_layout {
 pub(crate) use with_layout;
 
 impl Decoder {
-    /// Parses and compiles a schema. Records are not validated against a JSON Schema.
+    /// Compiles what a schema says about the bytes of its records, and checks nothing else. Records are not validated
+    /// against a JSON Schema, so that is not even parsed.
     pub fn compile(source: &Source<'_>) -> Result<Self, SchemaError> {
-        Ok(Self(Arc::new(match source.parse()? {
-            Parsed::Avro { schema, references } => {
-                Compiled::Avro(Avro::compile(&schema, &references)?)
-            }
-            Parsed::Protobuf(file) => Compiled::Protobuf(Protobuf::compile(&file)),
-            Parsed::Json(_) => Compiled::Json(Json),
+        let checked = source.check_size().map(|()| source);
+        Ok(Self(Arc::new(match source.format {
+            Format::Avro => Compiled::Avro(Avro::parse(checked?)?),
+            Format::Protobuf => Compiled::Protobuf(Protobuf::compile(&Files::open(checked?)?)?),
+            Format::Json => Compiled::Json(Json),
         })))
+    }
+
+    /// Whether it reads every record as the other does.
+    pub fn has_layout_of(&self, other: &Self) -> bool {
+        match (&*self.0, &*other.0) {
+            (Compiled::Avro(own), Compiled::Avro(other)) => own.has_layout_of(other),
+            (Compiled::Protobuf(own), Compiled::Protobuf(other)) => own == other,
+            (Compiled::Json(_), Compiled::Json(_)) => true,
+            _ => false,
+        }
     }
 
     /// Reads JSON that has no schema, for the sake of [paths](Column::at).

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use tagline_batch::varint;
 
 use crate::avro::Avro;
-use crate::{Parsed, SchemaError, Source, protobuf};
+use crate::{Decoder, Parsed, SchemaError, Source, protobuf};
 
 /// Writes records of one type, each in Confluent's frame.
 #[derive(Debug)]
@@ -51,22 +51,22 @@ impl Encoder {
     /// For the schema with this id. Only Protobuf needs the name of a `message`.
     pub fn compile(source: &Source<'_>, message: &str, id: u32) -> Result<Self, SchemaError> {
         let mut frame = [&[0], &id.to_be_bytes()[..]].concat();
-        let ty = match source.parse()? {
-            Parsed::Avro { schema, references } => {
-                Target::Avro(Avro::compile(&schema, &references)?)
-            }
-            Parsed::Protobuf(file) => {
-                let found = protobuf::message_in(&file, message)
+        let parsed = source.parse()?;
+        parsed.check()?;
+        let ty = match parsed {
+            Parsed::Avro(avro) => Target::Avro(avro),
+            Parsed::Protobuf(file, _) => {
+                let path = Decoder::compile(source)?.message_named(message);
+                let (found, path) = (protobuf::message_in(&file, message).zip(path))
                     .ok_or_else(|| SchemaError(format!("the schema has no message {message}")))?;
-                // A path has a field's number before each index.
-                let indexes =
-                    Vec::from_iter(found.path().iter().skip(1).step_by(2).map(|&it| i64::from(it)));
-                let indexes = if indexes == [0] { &[][..] } else { &indexes };
+                let indexes = if path.indexes() == [0] { &[] } else { path.indexes() };
                 varint::put(&mut frame, indexes.len() as i64);
-                indexes.iter().for_each(|&it| varint::put(&mut frame, it));
+                indexes.iter().for_each(|&it| varint::put(&mut frame, it.into()));
                 Target::Protobuf(found)
             }
-            Parsed::Json(_) => return Err(SchemaError::new("only Avro and Protobuf are encoded")),
+            Parsed::FlawedProtobuf(_) | Parsed::Json(_) => {
+                return Err(SchemaError::new("only Avro and Protobuf are encoded"));
+            }
         };
         Ok(Self { frame, ty })
     }

@@ -2,7 +2,7 @@
 
 /// How deeply a record's values may be nested.
 pub const MAX_DEPTH: u8 = 100;
-/// The longest JSON of one record, or of one of its fields.
+/// The longest JSON of one record, or of all that is read of it.
 pub const MAX_JSON_BYTES: usize = 64 << 20;
 
 /// A fault of the record itself: the same bytes and schema always give the same one.

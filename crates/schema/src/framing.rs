@@ -40,6 +40,11 @@ impl MessagePath {
     pub fn new(indexes: &[u32]) -> Self {
         Self(if indexes == [0] { SmallVec::new() } else { indexes.into() })
     }
+
+    /// The inverse of [`MessagePath::new`].
+    pub fn indexes(&self) -> &[u32] {
+        if self.0.is_empty() { &[0] } else { &self.0 }
+    }
 }
 
 /// A key or a value, with the name of its schema.

@@ -6,7 +6,9 @@ const FILES: &[(&str, &str)] = &[
     (
         "confluent/meta.proto",
         r#"import "google/protobuf/descriptor.proto";
-        message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
+        message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3;
+        repeated Rule rules = 4; }
+        message Rule { string name = 1; string doc = 2; string expr = 3; string sql = 4; }
         extend google.protobuf.FileOptions { Meta file_meta = 1088; }
         extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
         extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
@@ -16,6 +18,7 @@ const FILES: &[(&str, &str)] = &[
     ("confluent/type/decimal.proto", DECIMAL),
     // The name that Confluent's Python library gives it.
     ("confluent/types/decimal.proto", DECIMAL),
+    ("confluent/type/variant.proto", "message Variant { bytes metadata = 1; bytes value = 2; }"),
     (
         "google/type/calendar_period.proto",
         "enum CalendarPeriod { CALENDAR_PERIOD_UNSPECIFIED = 0; DAY = 1; WEEK = 2; FORTNIGHT = 3;
@@ -55,6 +58,10 @@ const FILES: &[(&str, &str)] = &[
         message Interval { google.protobuf.Timestamp start_time = 1; google.protobuf.Timestamp end_time = 2; }"#,
     ),
     ("google/type/latlng.proto", "message LatLng { double latitude = 1; double longitude = 2; }"),
+    (
+        "google/type/localized_text.proto",
+        "message LocalizedText { string text = 1; string language_code = 2; }",
+    ),
     (
         "google/type/money.proto",
         "message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }",

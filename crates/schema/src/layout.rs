@@ -3,8 +3,9 @@
 use std::cell::Cell;
 
 use bumpalo::Bump;
+pub(crate) use tagline_batch::time::{Time, TimeKind, Unit};
 
-use crate::{DecodeError, MAX_DEPTH, MessagePath};
+use crate::{DecodeError, MAX_DEPTH, MAX_JSON_BYTES, MessagePath};
 
 /// A record may have this many values, and so many more for each byte. Some take no bytes,
 /// and a nested one is passed over once for each level around it.
@@ -12,7 +13,7 @@ const FREE_VALUES: usize = 1 << 16;
 const VALUES_PER_BYTE: usize = 32;
 
 /// The index of a type in a compiled schema.
-pub(crate) type TypeId = u32;
+pub type TypeId = u32;
 /// In a table of picks, a field that is not wanted.
 pub(crate) const UNWANTED: u32 = u32::MAX;
 
@@ -34,13 +35,19 @@ impl Scratch {
 pub(crate) struct Pass<'a> {
     pub arena: &'a Bump,
     values_left: Cell<usize>,
+    /// How much more JSON its fields may become.
+    pub json_bytes_left: Cell<usize>,
 }
 
 impl<'a> Pass<'a> {
     #[inline]
     pub fn new(payload: &[u8], scratch: &'a Scratch) -> Self {
         let values = FREE_VALUES + VALUES_PER_BYTE * payload.len();
-        Self { arena: &scratch.0, values_left: values.into() }
+        Self {
+            arena: &scratch.0,
+            values_left: values.into(),
+            json_bytes_left: MAX_JSON_BYTES.into(),
+        }
     }
 
     /// Accounts for values that are about to be read, so that no record takes long for its size.
@@ -71,34 +78,6 @@ pub(crate) enum Value<'a> {
     /// The text of a JSON value other than an object or an array.
     Json(&'a str),
     Nested(Nested<'a>),
-}
-
-/// A count of some unit, from midnight or from the start of 1970.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Time {
-    pub kind: TimeKind,
-    pub unit: Unit,
-    pub count: i64,
-    /// What is left over, below the unit.
-    pub nanos: i32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum TimeKind {
-    Date,
-    /// A time of day, or an interval.
-    Length,
-    Instant,
-    /// A date and a time in no zone.
-    Local,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Unit {
-    Days,
-    Millis,
-    Micros,
-    Nanos,
 }
 
 /// A record, message, map or array, whose members have not been read.

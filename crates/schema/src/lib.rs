@@ -1,7 +1,7 @@
 //! Avro, Protobuf and JSON Schema: parsing schemas, and reading the records written with them.
 //!
 //! It does no I/O. Whoever has a schema passes it in as a [`Source`], with all that it refers to.
-//! Libraries parse it, and a [`Decoder`] compiles it into tables by which records are read in place.
+//! A [`Decoder`] compiles it into tables by which records are read in place.
 //! A record reads as the JSON that the same event would have had, so fields match by name, whichever
 //! version of a schema wrote it. A [`Projection`] reads only some fields, and skips the others.
 //! An [`Encoder`] goes the other way, for outputs.
@@ -25,7 +25,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod avro;
+pub mod avro;
 mod decoder;
 mod encoder;
 mod error;
@@ -34,6 +34,7 @@ mod framing;
 mod json;
 mod known_imports;
 mod layout;
+mod limits;
 mod parse;
 mod projection;
 mod protobuf;
@@ -42,6 +43,7 @@ mod render;
 mod shape;
 #[cfg(test)]
 mod tests;
+mod texts;
 
 pub use decoder::Decoder;
 pub use encoder::{EncodeError, Encoder};
@@ -49,9 +51,12 @@ pub use error::{DecodeError, MAX_DEPTH, MAX_JSON_BYTES};
 pub use flat::{FlatField, OutputFormat, Scalar};
 pub use framing::{Framed, MessagePath, SchemaId};
 pub use layout::Scratch;
-pub use parse::{Format, MAX_SCHEMA_BYTES, Parsed, SchemaError, Source};
+pub use limits::{MAX_SCHEMA_BYTES, NameBudget};
+pub use parse::{Format, Parsed, SchemaError, Source};
 pub use projection::{Column, Projection};
-pub use reader::{BareType, Binary, RecordReader, SchemaTexts, Schemas, Unread};
+pub use protobuf::MessageSlot;
+pub use reader::{BareType, Binary, RecordReader, Schemas, Unread};
 pub use render::Reading;
 pub use shape::{Shape, ShapeField};
 pub use tagline_batch::Field;
+pub use texts::SchemaTexts;

@@ -1,22 +1,19 @@
-//! Turns a schema's text into the libraries' types. The registry and the decoders both parse here,
-//! so whatever has been registered can be read.
+//! A schema's text, and the two things that are asked of it.
+//!
+//! Reading needs only what it says about bytes, which [`Decoder::compile`] takes with parsers of our own. The registry
+//! and the writers need all of it, and also whether it keeps its language's rules. [`Source::parse`] gives that, and
+//! fails only if the records could not be read.
 
-use std::collections::BTreeMap;
 use std::fmt;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use prost_reflect::FileDescriptor;
-use protox::file::{File, FileResolver, GoogleFileResolver};
 use serde::{Deserialize, Serialize};
 
-use crate::known_imports;
-
-/// The longest text of one schema.
-pub const MAX_SCHEMA_BYTES: usize = 1 << 20;
-
-/// The name under which a Protobuf schema is compiled. No import can have it.
-const ROOT_FILE: &str = "<schema>";
+#[cfg(doc)]
+use crate::Decoder;
+use crate::avro::Avro;
+use crate::protobuf::{Files, Protobuf};
+use crate::{MAX_SCHEMA_BYTES, MessageSlot};
 
 /// The language of a schema.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,34 +58,44 @@ impl SchemaError {
     }
 }
 
-/// A valid schema.
-#[derive(Clone, Debug)]
+/// A schema whose records can be read.
+#[derive(Debug)]
 pub enum Parsed {
-    /// An Avro schema. A named type is spelled out once, here or in a reference, and is a `Ref` elsewhere.
-    Avro {
-        /// The schema itself.
-        schema: Box<apache_avro::Schema>,
-        /// Those of [`Source::references`].
-        references: Vec<apache_avro::Schema>,
-    },
-    /// A Protobuf file, whose pool has its imports.
-    Protobuf(FileDescriptor),
+    /// An Avro schema.
+    Avro(Avro),
+    /// A Protobuf file, whose pool has its imports. Records number its messages as the slots do, and not as it does.
+    Protobuf(FileDescriptor, Vec<MessageSlot>),
+    /// A Protobuf file that the library refuses, for a reason that does not concern the bytes of records.
+    FlawedProtobuf(SchemaError),
     /// A JSON Schema. Its references are not resolved.
     Json(serde_json::Value),
 }
 
+impl Parsed {
+    /// Fails if it breaks one of its language's rules, so that it is not to be registered anew, or written with.
+    pub fn check(&self) -> Result<(), SchemaError> {
+        let objection = match self {
+            Self::Avro(avro) => avro.objection(),
+            Self::FlawedProtobuf(flaw) => Some(flaw),
+            Self::Protobuf(..) | Self::Json(_) => None,
+        };
+        objection.cloned().map_or(Ok(()), Err)
+    }
+}
+
 impl Source<'_> {
-    /// Parses and checks the schema.
+    /// Parses all of the schema.
     pub fn parse(&self) -> Result<Parsed, SchemaError> {
-        if self.text.len() > MAX_SCHEMA_BYTES {
-            let bytes = self.text.len();
-            return Err(SchemaError(format!(
-                "the schema has {bytes} bytes, and the limit is {MAX_SCHEMA_BYTES}"
-            )));
-        }
+        self.check_size()?;
         match self.format {
-            Format::Avro => self.parse_avro(),
-            Format::Protobuf => self.parse_protobuf().map(Parsed::Protobuf),
+            Format::Avro => Avro::parse(self).map(Parsed::Avro),
+            Format::Protobuf => {
+                let files = Files::open(self)?;
+                let slots = Protobuf::compile(&files)?.slots;
+                Ok(files
+                    .describe()
+                    .map_or_else(Parsed::FlawedProtobuf, |it| Parsed::Protobuf(it, slots)))
+            }
             Format::Json => match serde_json::from_str(self.text).map_err(SchemaError::new)? {
                 schema @ (serde_json::Value::Object(_) | serde_json::Value::Bool(_)) => {
                     Ok(Parsed::Json(schema))
@@ -98,51 +105,25 @@ impl Source<'_> {
         }
     }
 
-    fn parse_avro(&self) -> Result<Parsed, SchemaError> {
-        let texts = self.references.iter().map(|(_, text)| text);
-        let (schema, references) =
-            apache_avro::Schema::parse_str_with_list(self.text, texts).map_err(SchemaError::new)?;
-        Ok(Parsed::Avro { schema: Box::new(schema), references })
-    }
-
-    fn parse_protobuf(&self) -> Result<FileDescriptor, SchemaError> {
-        let files = self.references.iter().copied().chain([(ROOT_FILE, self.text)]);
-        let files = files.map(|(name, text)| (name.to_owned(), text.to_owned())).collect();
-        let mut compiler = protox::Compiler::with_file_resolver(Files(files));
-        // Its `Debug` has the line and column.
-        compiler.open_file(ROOT_FILE).map_err(|error| SchemaError(format!("{error:?}")))?;
-        let file = compiler.descriptor_pool().get_file_by_name(ROOT_FILE);
-        file.ok_or_else(|| SchemaError::new("the schema has no file"))
-    }
-}
-
-/// The text of each file that may be imported. Nothing is ever read from a disk.
-struct Files(BTreeMap<String, String>);
-
-impl FileResolver for Files {
-    fn open_file(&self, name: &str) -> Result<File, protox::Error> {
-        let Some(text) = self.0.get(name) else {
-            return match known_imports::text(name) {
-                Some(text) => File::from_source(name, &text),
-                None => GoogleFileResolver::new().open_file(name),
-            };
-        };
-        // Every statement of a `.proto` file has a character that base64 lacks.
-        let Ok(mut descriptor) = STANDARD.decode(text.trim()) else {
-            return File::from_source(name, text);
-        };
-        // It is known by the name under which it is imported. Of two values for a field, the last counts.
-        prost_reflect::prost::encoding::string::encode(1, &name.to_owned(), &mut descriptor);
-        File::decode_file_descriptor_proto(&descriptor[..]).map_err(protox::Error::new)
+    pub(crate) fn check_size(&self) -> Result<(), SchemaError> {
+        match self.text.len() {
+            ..=MAX_SCHEMA_BYTES => Ok(()),
+            bytes => Err(SchemaError(format!(
+                "the schema has {bytes} bytes, and the limit is {MAX_SCHEMA_BYTES}"
+            ))),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use base64::prelude::{BASE64_STANDARD as STANDARD, Engine};
+
     use super::*;
+    use crate::known_imports;
 
     fn protobuf(text: &str, references: &[(&str, &str)]) -> Result<FileDescriptor, SchemaError> {
-        Source { format: Format::Protobuf, text, references }.parse_protobuf()
+        Files::open(&Source { format: Format::Protobuf, text, references })?.describe()
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tagline_batch::{Field, Headers, Unframed};
 
 use crate::{
     Column, DecodeError, Decoder, Format, Framed, MessagePath, Projection, Reading, SchemaId,
-    Scratch, Source,
+    SchemaTexts, Scratch,
 };
 
 /// Beyond so many schemas, or so many types of record in one stream, all are forgotten and looked up afresh.
@@ -23,38 +23,6 @@ const MAX_KEPT: usize = 1024;
 const ID_BYTES: usize = 5;
 /// An id and a byte order mark go before a key's JSON, so that it passes neither for text nor for a number of eight bytes.
 const JSON_FRAME: &[u8] = b"\0\0\0\0\x01\xef\xbb\xbf";
-
-/// A schema as a registry gives it out.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "they are those of `Source`")]
-pub struct SchemaTexts {
-    pub format: Format,
-    pub text: String,
-    pub references: Vec<(String, String)>,
-}
-
-impl SchemaTexts {
-    /// A schema that refers to no other.
-    pub fn new(format: Format, text: &str) -> Self {
-        Self { format, text: text.into(), references: Vec::new() }
-    }
-
-    /// See [`Decoder::compile`].
-    pub fn compile(&self) -> Result<Decoder, crate::SchemaError> {
-        let references = &Vec::from_iter(self.references.iter().map(|it| (&*it.0, &*it.1)));
-        Decoder::compile(&Source { format: self.format, text: &self.text, references })
-    }
-
-    /// See [`Encoder::compile`](crate::Encoder::compile).
-    pub fn encoder(&self, message: &str, id: u32) -> Result<crate::Encoder, crate::SchemaError> {
-        let references = &Vec::from_iter(self.references.iter().map(|it| (&*it.0, &*it.1)));
-        crate::Encoder::compile(
-            &Source { format: self.format, text: &self.text, references },
-            message,
-            id,
-        )
-    }
-}
 
 /// The type of a stream's Protobuf values that have no frame. It is written `ID:MESSAGE`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +62,7 @@ pub struct Schemas {
 impl Schemas {
     /// Takes the registry's answer to a [`Unread::Wants`].
     pub fn learn(&mut self, id: SchemaId, texts: Option<&SchemaTexts>) {
-        match texts.map(SchemaTexts::compile) {
+        match texts.map(SchemaTexts::decoder) {
             Some(compiled) => {
                 self.before_json.remove(&id);
                 self.known.insert(id, compiled.map_err(|it| it.0));

@@ -2,12 +2,11 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use jiff::SignedDuration;
 use serde::Serialize;
 use tagline_batch::{Field, plain_text};
 
-use crate::layout::{Key, Layout, Pass, Result, Time, TimeKind, Unit, Value, text};
-use crate::{DecodeError, MAX_JSON_BYTES};
+use crate::DecodeError;
+use crate::layout::{Key, Layout, Pass, Result, Time, Unit, Value, text};
 
 /// What a field is read into. It matters only for the types that JSON lacks, and holds for an array's items too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,7 +70,8 @@ fn in_arena<'a>(
     pass: &Pass<'a>,
 ) -> Result<&'a str> {
     let mut json = Vec::new();
-    write(layout, value, reading, pass, &mut json, MAX_JSON_BYTES)?;
+    write(layout, value, reading, pass, &mut json, pass.json_bytes_left.get())?;
+    pass.json_bytes_left.update(|it| it - json.len());
     Ok(pass.arena.alloc_str(text(&json)?))
 }
 
@@ -125,7 +125,7 @@ pub(crate) fn write<'a>(
             out.extend_from_slice(number.ok_or(DecodeError::OutOfRange)?.as_bytes());
         }
         // A time outside the years 1 to 9999 often stands for "never", and need not spoil its record.
-        Value::Time(time) => match iso_8601(time) {
+        Value::Time(time) => match time.iso_8601() {
             Some(text) => put(text, out),
             None => put(time.count, out),
         },
@@ -163,20 +163,4 @@ fn name_of_non_finite(number: f64) -> &'static str {
         f64::NEG_INFINITY => "-Infinity",
         _ => "NaN",
     }
-}
-
-fn iso_8601(Time { kind, unit, count, nanos }: Time) -> Option<String> {
-    let whole = match unit {
-        Unit::Days => SignedDuration::from_secs(count.checked_mul(86_400)?),
-        Unit::Millis => SignedDuration::from_millis(count),
-        Unit::Micros => SignedDuration::from_micros(count),
-        Unit::Nanos => SignedDuration::from_nanos(count),
-    };
-    let length = whole.checked_add(SignedDuration::from_nanos(nanos.into()))?;
-    Some(match kind {
-        TimeKind::Date => plain_text::after_1970(length)?.date().to_string(),
-        TimeKind::Length => plain_text::hours_and_minutes(length),
-        TimeKind::Instant => format!("{}Z", plain_text::after_1970(length)?),
-        TimeKind::Local => plain_text::after_1970(length)?.to_string(),
-    })
 }

@@ -3,14 +3,12 @@
 //! What has no fixed shape is a string, which holds its JSON. That is so for a union of several types, for a type within
 //! itself, and for whatever lies too deep or beyond too many other fields.
 
-use std::collections::HashMap;
-
-use apache_avro::Schema;
-use apache_avro::schema::Name;
 use prost_reflect::{FieldDescriptor, Kind, MessageDescriptor};
 use serde_json::Value;
 
-use crate::{Parsed, Scalar, SchemaError, SchemaTexts, Source};
+use crate::avro::{Avro, Content, Count, TimeType, Type, TypeId};
+use crate::layout::TimeKind;
+use crate::{Parsed, Scalar, SchemaError, SchemaTexts};
 
 const MAX_DEPTH: usize = 16;
 /// Once so many fields have been described, no further record is taken apart.
@@ -47,15 +45,11 @@ pub struct ShapeField {
 impl SchemaTexts {
     /// The shape of its records. For Protobuf, that of the message with this name, or else of the first.
     pub fn shape(&self, message: Option<&str>) -> Result<Shape, SchemaError> {
-        let references = &Vec::from_iter(self.references.iter().map(|it| (&*it.0, &*it.1)));
         let mut walk = Walk::default();
-        match (Source { format: self.format, text: &self.text, references }).parse()? {
-            Parsed::Avro { schema, references } => {
-                let mut named = HashMap::new();
-                references.iter().chain([&*schema]).for_each(|it| find_named(it, &mut named));
-                Ok(walk.avro(&schema, &named))
-            }
-            Parsed::Protobuf(file) => {
+        match self.with_source(|it| it.parse())? {
+            Parsed::Avro(avro) => Ok(walk.avro(&avro, avro.root_id())),
+            Parsed::FlawedProtobuf(flaw) => Err(flaw),
+            Parsed::Protobuf(file, _) => {
                 let found = match message {
                     Some(name) => crate::protobuf::message_in(&file, name),
                     None => file.messages().next(),
@@ -104,42 +98,37 @@ impl Walk {
         })
     }
 
-    fn avro(&mut self, schema: &Schema, named: &HashMap<&Name, &Schema>) -> Shape {
-        Shape::Scalar(match schema {
-            Schema::Ref { name } => return named.get(name).map_or(TEXT, |it| self.avro(it, named)),
-            Schema::Boolean => Scalar::Boolean,
-            Schema::Int => Scalar::Int,
-            Schema::Long => Scalar::Long,
-            Schema::Float | Schema::Double => Scalar::Double,
-            Schema::Decimal(it)
-                if (it.scale.max(1)..=MAX_PRECISION).contains(&it.precision.get()) =>
-            {
-                Scalar::Decimal(it.precision.get() as u8, it.scale as u8)
+    fn avro(&mut self, avro: &Avro, ty: TypeId) -> Shape {
+        Shape::Scalar(match *avro.ty(ty) {
+            Type::Bool => Scalar::Boolean,
+            Type::Time(TimeType { kind, is_connects: false, .. }) => match kind {
+                TimeKind::Date => Scalar::Date,
+                TimeKind::Instant => Scalar::TimestampMillis,
+                TimeKind::Local => return Shape::LocalTimestamp,
+                TimeKind::Length => Scalar::String,
+            },
+            Type::Int | Type::Time(TimeType { count: Count::Int, .. }) => Scalar::Int,
+            Type::Long | Type::Time(TimeType { count: Count::Long, .. }) => Scalar::Long,
+            Type::Float | Type::Double | Type::Time(_) => Scalar::Double,
+            Type::Bytes(_, Content::Decimal(precision @ 1..=MAX_PRECISION, scale)) => {
+                Scalar::Decimal(precision as u8, scale as u8)
             }
-            Schema::Date => Scalar::Date,
-            Schema::TimestampMillis | Schema::TimestampMicros | Schema::TimestampNanos => {
-                Scalar::TimestampMillis
+            Type::Array(item) => {
+                return self.enter("", |walk| Shape::Array(walk.avro(avro, item).into()));
             }
-            Schema::LocalTimestampMillis
-            | Schema::LocalTimestampMicros
-            | Schema::LocalTimestampNanos => {
-                return Shape::LocalTimestamp;
+            Type::Map(value) => {
+                return self.enter("", |walk| Shape::Map(walk.avro(avro, value).into()));
             }
-            Schema::Array(it) => {
-                return self.enter("", |walk| Shape::Array(walk.avro(&it.items, named).into()));
+            Type::Union(ref branches) => {
+                return sole(branches.iter().filter(|&&it| *avro.ty(it) != Type::Null))
+                    .map_or(TEXT, |&it| self.avro(avro, it));
             }
-            Schema::Map(it) => {
-                return self.enter("", |walk| Shape::Map(walk.avro(&it.types, named).into()));
+            Type::Record(ref fields) => {
+                let fields = fields.iter().map(|it| (it.0.to_string(), it.1));
+                let name = avro.name(ty).map_or("", |it| &it.full_name);
+                return self.record(name, fields, |walk, it| walk.avro(avro, it));
             }
-            Schema::Union(it) => {
-                return sole(it.variants().iter().filter(|it| !matches!(it, Schema::Null)))
-                    .map_or(TEXT, |it| self.avro(it, named));
-            }
-            Schema::Record(it) => {
-                let fields = it.fields.iter().map(|it| (it.name.clone(), &it.schema));
-                return self.record(it.name.as_ref(), fields, |walk, it| walk.avro(it, named));
-            }
-            _ => Scalar::String,
+            Type::Null | Type::Bytes(..) | Type::Enum(_) => Scalar::String,
         })
     }
 
@@ -221,22 +210,4 @@ impl Walk {
 
 fn sole<T>(mut all: impl Iterator<Item = T>) -> Option<T> {
     all.next().filter(|_| all.next().is_none())
-}
-
-fn find_named<'a>(schema: &'a Schema, named: &mut HashMap<&'a Name, &'a Schema>) {
-    match schema {
-        Schema::Record(record) => {
-            named.insert(&record.name, schema);
-            record.fields.iter().for_each(|it| find_named(&it.schema, named));
-        }
-        Schema::Decimal(decimal)
-            if let apache_avro::schema::InnerDecimalSchema::Fixed(it) = &decimal.inner =>
-        {
-            named.entry(&it.name).or_insert(schema);
-        }
-        Schema::Array(it) => find_named(&it.items, named),
-        Schema::Map(it) => find_named(&it.types, named),
-        Schema::Union(it) => it.variants().iter().for_each(|it| find_named(it, named)),
-        _ => {}
-    }
 }

@@ -15,6 +15,8 @@ use crate::sink::{Misfit, Row, Stop};
 
 /// How soon a sink follows its stream to another version of a bare type.
 const BARE_TYPE_PERIOD: Duration = Duration::from_secs(1);
+/// How much JSON several rows may become at once. A record of a few bytes can stand for megabytes.
+const MAX_DECODED_BYTES: usize = 32 << 20;
 
 /// Decodes one stream's records.
 pub struct BinaryRows {
@@ -73,11 +75,12 @@ impl BinaryRows {
     }
 
     /// The rows with JSON in place of all that has a schema. It fails, and finds no misfit, if the registry cannot tell.
+    /// Rows that become too much together count as a misfit, so that they are tried in halves.
     pub async fn decode<'r>(
         &mut self,
         rows: &'r [Row],
     ) -> Result<Result<Cow<'r, [Row]>, Misfit>, Stop> {
-        let mut decoded = Cow::Borrowed(rows);
+        let (mut decoded, mut bytes) = (Cow::Borrowed(rows), 0);
         for (at, row) in rows.iter().enumerate().filter(|it| may_be_binary(it.1)) {
             if self.bare_type_at.is_none() && row.value.as_deref().is_some_and(may_be_bare) {
                 self.learn_bare_type().await?;
@@ -85,6 +88,11 @@ impl BinaryRows {
             match self.decode_row(row).await.map_err(|it| Stop::Failed(it.to_string()))? {
                 Ok(row) => decoded.to_mut()[at] = row,
                 Err(reason) => return Ok(Err(Misfit(reason))),
+            }
+            let Row { key, value, shown_key, .. } = &decoded[at];
+            bytes += [key, value, shown_key].into_iter().flatten().map(Bytes::len).sum::<usize>();
+            if bytes > MAX_DECODED_BYTES && rows.len() > 1 {
+                return Ok(Err(Misfit("they are too large to be written together".into())));
             }
         }
         Ok(Ok(decoded))

@@ -1,5 +1,6 @@
 //! Confluent's REST API. The routes expect the [`Caller`] among a request's extensions.
 
+mod budget;
 mod schemas;
 mod settings;
 mod subjects;
@@ -8,7 +9,7 @@ mod wire;
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{HeaderValue, header};
-use axum::middleware::{map_request_with_state, map_response};
+use axum::middleware::{map_request_with_state, map_response, map_response_with_state};
 use axum::response::Response;
 use axum::routing::{any, get, post};
 use serde_json::json;
@@ -56,6 +57,7 @@ pub fn routes(registry: Registry) -> Router {
         .route("/associations/{*rest}", absent())
         .route_layer(map_request_with_state(registry.clone(), refuse_if_following))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(map_response_with_state(budget::Budget::default(), budget::charge))
         .layer(map_response(close))
         .with_state(registry)
 }
@@ -84,17 +86,26 @@ impl Registry {
         self.store.log.compute(move || answer(&contents)).await
     }
 
-    /// The same, but while the log is out of reach it answers from the node's copy, if that has what is asked for.
-    /// It is for what clients need in order to start, and what only a deletion can change.
-    async fn read_or_recall<T: Send + 'static>(
-        &self,
-        answer: impl FnOnce(&Contents) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let (contents, outage) = match self.store.confirmed().await {
+    /// The contents, which are the node's copy while the log is out of reach. Then the outage is given too, and stands
+    /// in for any refusal. It is for what clients need in order to start, and what only a deletion can change.
+    async fn confirmed_or_copy(&self) -> (Contents, Option<RegistryError>) {
+        match self.store.confirmed().await {
             Ok(contents) => (contents, None),
             Err(outage) => (self.store.copy(), Some(outage)),
-        };
-        let answer = self.store.log.compute(move || answer(&contents)).await;
-        answer.map_err(|error| outage.unwrap_or(error))
+        }
+    }
+
+    /// Shows the schema with this id. That waits for other requests only if it must be converted.
+    async fn show<T: Send + 'static>(
+        &self,
+        contents: Contents,
+        id: u32,
+        format: String,
+        show: impl FnOnce(&Contents, &str) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        match wire::needs_conversion(&contents.schemas[&id], &format) {
+            true => self.store.log.convert(move || show(&contents, &format)).await,
+            false => show(&contents, &format),
+        }
     }
 }

@@ -7,7 +7,6 @@ use super::wire::{Answer, Call, parse_guid, schema_json, schema_text, version_js
 use crate::Registry;
 use crate::contents::Contents;
 use crate::error::{RegistryError, Result};
-use crate::store::Log;
 
 /// The most text in one list of schemas.
 const MAX_LISTED_BYTES: usize = 32 << 20;
@@ -25,9 +24,7 @@ pub async fn list(State(registry): State<Registry>, call: Call) -> Result<Answer
         if page.iter().map(|(_, it)| contents.schemas[&it.1].text.len()).sum::<usize>()
             > MAX_LISTED_BYTES
         {
-            return Err(RegistryError::BadRequest(
-                "the list is too long: give a limit and an offset".into(),
-            ));
+            return Err(RegistryError::list_too_long());
         }
         page.into_iter()
             .map(|(subject, it)| version_json(contents, subject, it, &options.format))
@@ -99,6 +96,6 @@ impl Registry {
             contents = self.store.confirmed().await?;
         }
         let id = visible(&contents, &call, find(&contents, &call.key))?;
-        self.store.log.compute(move || show(&contents, id, &call.options.format)).await
+        self.show(contents, id, call.options.format, move |it, format| show(it, id, format)).await
     }
 }

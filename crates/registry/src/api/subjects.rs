@@ -9,7 +9,13 @@ use tagline_metadata::Right;
 use super::wire::{Answer, Body, Call, SchemaBody, schema_text, version_json};
 use crate::contents::Contents;
 use crate::error::{RegistryError, Result};
+use crate::rules::Offer;
+use crate::store::Log;
 use crate::{Registry, rules};
+
+type Wish = (Call, Offer);
+/// Finds the version and the id that an offer has.
+type Search = fn(&Contents, &Wish) -> Result<Option<(u32, u32)>>;
 
 pub async fn list(State(registry): State<Registry>, call: Call) -> Result<Answer> {
     let (Call { caller, options, .. }, contents) = (call, registry.store.confirmed().await?);
@@ -32,18 +38,14 @@ pub async fn versions(State(registry): State<Registry>, call: Call) -> Result<An
 }
 
 pub async fn version(State(registry): State<Registry>, call: Call) -> Result<Answer> {
-    let show = |contents: &Contents, call: &Call, it| {
-        version_json(contents, &call.subject, it, &call.options.format)
-    };
-    registry.show_version(call, show).await.map(Answer)
+    let (contents, version) = registry.named_version(&call).await?;
+    registry.show_version(contents, &call, version).await
 }
 
 pub async fn text(State(registry): State<Registry>, call: Call) -> Result<String> {
-    registry
-        .show_version(call, |contents, call, (_, id)| {
-            schema_text(contents, id, &call.options.format)
-        })
-        .await
+    let (contents, (_, id)) = registry.named_version(&call).await?;
+    let show = move |it: &Contents, format: &str| schema_text(it, id, format);
+    registry.show(contents, id, call.options.format, show).await
 }
 
 pub async fn referrers(State(registry): State<Registry>, call: Call) -> Result<Answer> {
@@ -60,14 +62,13 @@ pub async fn look_up(
     call: Call,
     Body(body): Body<SchemaBody>,
 ) -> Result<Answer> {
-    let (Call { caller, subject, options, .. }, offer) = (call, body.into_offer()?);
-    let found = registry.read_or_recall(move |contents| {
-        contents.existing_versions(&subject, options.deleted)?;
-        let (schema, _) = offer.examine(contents, &caller)?;
-        let found = rules::find(contents, &subject, &schema, options.deleted);
-        version_json(contents, &subject, found.ok_or(RegistryError::NoSchema)?, &options.format)
-    });
-    found.await.map(Answer)
+    let offer = body.into_offer(&call.options)?;
+    let search = |contents: &Contents, (call, offer): &Wish| {
+        let Call { caller, subject, options, .. } = call;
+        contents.existing_versions(subject, options.deleted)?;
+        Ok(offer.examine(contents, caller)?.search(contents, subject, options.deleted))
+    };
+    registry.recognize(&Arc::new((call, offer)), search).await
 }
 
 pub async fn register(
@@ -76,19 +77,14 @@ pub async fn register(
     Body(body): Body<SchemaBody>,
 ) -> Result<Answer> {
     call.caller.check(Right::Write, &call.subject)?;
-    let wish = Arc::new((call, body.into_offer()?));
-    // Every producer does this when it starts, so it waits for no other change, and works during an outage.
-    let known = registry.read_or_recall({
-        let wish = Arc::clone(&wish);
-        move |contents| {
-            let (Call { caller, subject, options, .. }, offer) = &*wish;
-            let known = rules::known(contents, subject, offer, &offer.examine(contents, caller)?.0);
-            version_json(contents, subject, known.ok_or(RegistryError::NoSchema)?, &options.format)
-        }
-    });
-    match known.await {
+    let offer = body.into_offer(&call.options)?;
+    let wish = Arc::new((call, offer));
+    let search = |contents: &Contents, (call, offer): &Wish| {
+        Ok(offer.examine(contents, &call.caller)?.known(contents, &call.subject, offer))
+    };
+    match registry.recognize(&wish, search).await {
         Err(RegistryError::NoSchema | RegistryError::Unavailable(_)) => {}
-        answer => return answer.map(Answer),
+        answer => return answer,
     }
     let caller = wish.0.caller.clone();
     let registered = registry.store.change(&caller, move |contents, clock| {
@@ -106,9 +102,11 @@ pub async fn test(
     call: Call,
     Body(body): Body<SchemaBody>,
 ) -> Result<Answer> {
-    let (Call { caller, subject, version, names_version, .. }, offer) = (call, body.into_offer()?);
+    let offer = body.into_offer(&call.options)?;
+    let Call { caller, subject, version, names_version, .. } = call;
     let found = registry.read(move |contents| {
-        let (_, whole) = offer.examine(contents, &caller)?;
+        let whole = offer.examine(contents, &caller)?.whole;
+        whole.parsed.check()?;
         // A new subject takes any schema.
         if !names_version || (version.is_none() && contents.versions(&subject, false).is_empty()) {
             return rules::objections(contents, &subject, &whole);
@@ -135,20 +133,40 @@ pub async fn delete_version(State(registry): State<Registry>, call: Call) -> Res
 }
 
 impl Registry {
-    async fn show_version<T: Send + 'static>(
-        &self,
-        call: Call,
-        show: fn(&Contents, &Call, (u32, u32)) -> Result<T>,
-    ) -> Result<T> {
-        let is_latest = call.version.is_none();
-        let answer = move |contents: &Contents| {
-            show(
-                contents,
-                &call,
-                contents.version(&call.subject, call.version, call.options.deleted)?,
-            )
+    /// The version that the call names, with its id.
+    async fn named_version(&self, call: &Call) -> Result<(Contents, (u32, u32))> {
+        let (contents, outage) = match call.version {
+            None => (self.store.confirmed().await?, None),
+            // Deserializers fetch a schema's references by their versions.
+            Some(_) => self.confirmed_or_copy().await,
         };
-        // Deserializers fetch a schema's references by their versions.
-        if is_latest { self.read(answer).await } else { self.read_or_recall(answer).await }
+        let version = contents.version(&call.subject, call.version, call.options.deleted);
+        Ok((contents, version.map_err(|it| outage.unwrap_or(it))?))
+    }
+
+    async fn show_version(
+        &self,
+        contents: Contents,
+        call: &Call,
+        version: (u32, u32),
+    ) -> Result<Answer> {
+        let subject = call.subject.clone();
+        let show = move |it: &Contents, format: &str| version_json(it, &subject, version, format);
+        self.show(contents, version.1, call.options.format.clone(), show).await.map(Answer)
+    }
+
+    /// Shows the version that an offer has been registered as. Every producer asks for that when it starts, so it waits
+    /// for no change, works during an outage, and takes no parsing if the text is the same.
+    async fn recognize(&self, wish: &Arc<Wish>, search: Search) -> Result<Answer> {
+        let ((contents, outage), (call, offer)) = (self.confirmed_or_copy().await, &**wish);
+        let found = match offer.find_verbatim(&contents, &call.caller, &call.subject) {
+            Some(found) => Ok(Some(found)),
+            None => {
+                let (contents, wish) = (contents.clone(), Arc::clone(wish));
+                self.store.log.compute(move || search(&contents, &wish)).await
+            }
+        };
+        let found = found.and_then(|it| it.ok_or(RegistryError::NoSchema));
+        self.show_version(contents, call, found.map_err(|it| outage.unwrap_or(it))?).await
     }
 }

@@ -13,8 +13,8 @@ use serde_json::{Value, json};
 use tagline_schema::{Format, MAX_SCHEMA_BYTES, Parsed};
 use uuid::Uuid;
 
-use crate::canonical::proto_text;
-use crate::contents::{Contents, Digest, type_name};
+use crate::canonical::{as_descriptor, as_text};
+use crate::contents::{Contents, Digest, Schema, type_name};
 use crate::error::{RegistryError, Result};
 use crate::ids::MAX_ID;
 use crate::rights::Caller;
@@ -22,6 +22,7 @@ use crate::rules::{Offer, check_name};
 
 /// It leaves room for the escapes in the longest schema.
 pub const MAX_BODY_BYTES: usize = 3 * MAX_SCHEMA_BYTES;
+const SERIALIZED: &str = "serialized";
 const CONTENT_TYPE: &str = "application/vnd.schemaregistry.v1+json";
 
 pub struct Answer(pub Value);
@@ -78,6 +79,8 @@ pub struct Options {
     pub force: bool,
     #[serde(deserialize_with = "flag")]
     pub default_to_global: bool,
+    #[serde(deserialize_with = "flag")]
+    pub normalize: bool,
     pub format: String,
     pub subject_prefix: String,
     offset: usize,
@@ -183,7 +186,7 @@ struct ReferenceBody {
 }
 
 impl SchemaBody {
-    pub fn into_offer(self) -> Result<Offer> {
+    pub fn into_offer(self, options: &Options) -> Result<Offer> {
         let invalid = |reason: String| Err(RegistryError::InvalidSchema(reason));
         let format = match self.schema_type.unwrap_or_default().to_uppercase().as_str() {
             "" | "AVRO" => Format::Avro,
@@ -217,6 +220,7 @@ impl SchemaBody {
             id,
             version: positive(self.version),
             guid: self.guid.as_deref().filter(|_| id.is_some()).and_then(parse_guid),
+            is_normalized: options.normalize && id.is_none(),
         })
     }
 }
@@ -225,23 +229,26 @@ pub fn parse_guid(text: &str) -> Option<Digest> {
     Uuid::try_parse(text).ok().map(Uuid::into_bytes)
 }
 
+/// Whether a Protobuf schema is stored as a text and wanted as a descriptor, or the other way round.
+pub fn needs_conversion(schema: &Schema, format: &str) -> bool {
+    schema.format == Format::Protobuf && schema.text.contains([';', '{']) == (format == SERIALIZED)
+}
+
 /// A schema's text. Protobuf is a descriptor in base64 just if `format` is `serialized`.
 pub fn schema_text(contents: &Contents, id: u32, format: &str) -> Result<String> {
     let schema = &contents.schemas[&id];
-    let is_serialized = !schema.text.contains([';', '{']);
-    if schema.format != Format::Protobuf || is_serialized == (format == "serialized") {
+    if !needs_conversion(schema, format) {
         return Ok(schema.text.clone());
     }
-    let Parsed::Protobuf(file) = contents.parse_stored(id)?.parsed else {
-        unreachable!("it is Protobuf")
-    };
-    if is_serialized {
-        return Ok(proto_text(&file));
-    }
-    let mut descriptor = file.encode_to_vec();
-    // Clients expect this name. Of two values for a field, the last counts.
-    prost_reflect::prost::encoding::string::encode(1, &"default".to_owned(), &mut descriptor);
-    Ok(STANDARD.encode(descriptor))
+    Ok(match contents.parse_stored(id)?.parsed {
+        Parsed::Protobuf(file, slots) if format == SERIALIZED => {
+            STANDARD.encode(as_descriptor(&file, &slots))
+        }
+        Parsed::Protobuf(file, slots) => as_text(&file, &slots),
+        // Clients take either form in place of a text.
+        _ if format != SERIALIZED => schema.text.clone(),
+        flawed => flawed.check().map(|()| schema.text.clone())?,
+    })
 }
 
 pub fn schema_json(contents: &Contents, id: u32, format: &str) -> Result<Value> {

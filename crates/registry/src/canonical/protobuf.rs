@@ -3,6 +3,7 @@
 //! Records name their message by its place among its siblings, so the order of messages is kept. That includes the
 //! messages which the compiler makes for maps and groups.
 
+use std::collections::HashSet;
 use std::fmt::{Display, Write};
 
 use prost_reflect::prost_types::FieldDescriptorProto;
@@ -12,8 +13,19 @@ use prost_reflect::{
     MessageDescriptor, ServiceDescriptor, Syntax, Value,
 };
 
-pub fn proto_text(file: &FileDescriptor) -> String {
-    let mut out = Printer { text: String::new(), depth: 0, syntax: file.syntax() };
+/// How a message's members are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Style {
+    /// In the descriptor's order. Stored digests are of this text, so it must never change.
+    AsDeclared,
+    /// The same, with a message in the place of each that a map or a group implies.
+    SpelledOut,
+    /// The fields by their numbers, and then the messages.
+    Sorted,
+}
+
+pub fn proto_text(file: &FileDescriptor, style: Style) -> String {
+    let mut out = Printer { text: String::new(), depth: 0, syntax: file.syntax(), style };
     let version = if file.syntax() == Syntax::Proto3 { 3 } else { 2 };
     out.line(format_args!("syntax = \"proto{version}\";"));
     if !file.package_name().is_empty() {
@@ -36,6 +48,7 @@ struct Printer {
     text: String,
     depth: usize,
     syntax: Syntax,
+    style: Style,
 }
 
 impl Printer {
@@ -63,18 +76,30 @@ impl Printer {
         let proto = message.descriptor_proto();
         self.options(&message.options());
         let fields = proto.field.iter().filter_map(|it| message.get_field(it.number() as u32));
-        let fields = Vec::from_iter(fields);
-        let made = Vec::from_iter(fields.iter().filter_map(made_for));
-        let (mut children, mut choices) = (message.child_messages(), Vec::new());
+        let (mut fields, style) = (Vec::from_iter(fields), self.style);
+        let sort = |fields: &mut Vec<FieldDescriptor>| {
+            fields.sort_by_key(|it| if style == Style::Sorted { it.number() } else { 0 });
+        };
+        sort(&mut fields);
+        let implied = |it: &FieldDescriptor| implied_by(it, style);
+        let made = HashSet::<_>::from_iter(
+            fields.iter().filter_map(implied).map(|it| it.name().to_owned()),
+        );
+        let (mut children, mut choices) = (message.child_messages(), HashSet::new());
         for field in &fields {
             let choice = field.containing_oneof().filter(|it| !it.is_synthetic());
-            if choice.as_ref().is_some_and(|it| choices.contains(it)) {
+            if choice.as_ref().is_some_and(|it| !choices.insert(it.name().to_owned())) {
                 continue;
             }
-            let together = choice.as_ref().map_or(vec![field.clone()], |it| it.fields().collect());
-            for own in together.iter().filter_map(made_for) {
+            let mut together =
+                choice.as_ref().map_or(vec![field.clone()], |it| it.fields().collect());
+            sort(&mut together);
+            for own in together.iter().filter_map(implied).filter(|_| style != Style::Sorted) {
                 let earlier = children.by_ref().take_while(|it| *it != own);
-                earlier.filter(|it| !made.contains(it)).for_each(|it| self.message(&it));
+                earlier.filter(|it| !made.contains(it.name())).for_each(|it| self.message(&it));
+                if style == Style::SpelledOut {
+                    self.line(format_args!("message PlaceOf{} {{}}", own.name()));
+                }
             }
             let Some(choice) = choice else {
                 self.field(field, false);
@@ -84,9 +109,8 @@ impl Printer {
                 out.options(&choice.options());
                 together.iter().for_each(|it| out.field(it, true));
             });
-            choices.push(choice);
         }
-        children.filter(|it| !made.contains(it)).for_each(|it| self.message(&it));
+        children.filter(|it| !made.contains(it.name())).for_each(|it| self.message(&it));
         message.child_enums().for_each(|it| self.enumeration(&it));
         message.child_extensions().for_each(|it| self.extension(&it));
         let span =
@@ -110,7 +134,7 @@ impl Printer {
         let (proto, kind) = (field.field_descriptor_proto(), field.kind());
         let label = if is_choice { "" } else { self.label(proto) };
         let tail = tail(proto, &field.options());
-        match made_for(field) {
+        match implied_by(field, self.style) {
             Some(entry) if field.is_map() => {
                 let [key, value] = [entry.map_entry_key_field(), entry.map_entry_value_field()]
                     .map(|it| type_name(&it.kind()));
@@ -178,8 +202,13 @@ impl Printer {
 }
 
 /// The message that the compiler made for a map or a group.
-fn made_for(field: &FieldDescriptor) -> Option<MessageDescriptor> {
+pub(super) fn made_for(field: &FieldDescriptor) -> Option<MessageDescriptor> {
     field.kind().as_message().filter(|_| field.is_map() || field.is_group()).cloned()
+}
+
+/// The same, unless the text declares it.
+fn implied_by(field: &FieldDescriptor, style: Style) -> Option<MessageDescriptor> {
+    made_for(field).filter(|_| field.is_group() || style != Style::SpelledOut)
 }
 
 fn type_name(kind: &Kind) -> String {
@@ -272,9 +301,13 @@ mod tests {
 
     use super::*;
 
+    fn proto_text(file: &FileDescriptor) -> String {
+        super::proto_text(file, Style::AsDeclared)
+    }
+
     fn compile(text: &str) -> FileDescriptor {
         match (Source { format: Format::Protobuf, text, references: &[] }).parse() {
-            Ok(Parsed::Protobuf(file)) => file,
+            Ok(Parsed::Protobuf(file, _)) => file,
             other => panic!("{other:?} from {text}"),
         }
     }

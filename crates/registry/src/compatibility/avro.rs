@@ -1,75 +1,59 @@
-//! Avro's rules of schema resolution. The library's own check does not follow names, and passes partial matches.
+//! Avro's rules of schema resolution. As in Confluent's registry, logical types are not compared.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
-use apache_avro::Schema;
-use apache_avro::schema::{
-    Aliases, DecimalSchema, FixedSchema, InnerDecimalSchema, Name, RecordSchema, UuidSchema,
-};
+use tagline_schema::avro::{Avro, Named, Type, TypeId};
 
 use super::Findings;
 
-/// Each pair is the reader's and the writer's.
-pub fn compare(roots: [&Schema; 2], references: [&[Schema]; 2], findings: &mut Findings) {
-    let names = [0, 1].map(|side| {
-        let mut names = HashMap::new();
-        references[side].iter().chain([roots[side]]).for_each(|it| add_names(it, &mut names));
-        names
-    });
-    Resolution { names, seen: BTreeSet::new() }.compare(roots[0], roots[1], findings);
-}
-
-fn add_names<'a>(schema: &'a Schema, names: &mut HashMap<&'a Name, &'a Schema>) {
-    match schema {
-        Schema::Ref { .. } => return,
-        Schema::Array(it) => add_names(&it.items, names),
-        Schema::Map(it) => add_names(&it.types, names),
-        Schema::Union(it) => it.variants().iter().for_each(|it| add_names(it, names)),
-        Schema::Record(it) => it.fields.iter().for_each(|it| add_names(&it.schema, names)),
-        _ => {}
-    }
-    names.extend(schema.name().map(|name| (name, schema)));
+pub fn compare(reader: &Avro, writer: &Avro, findings: &mut Findings) {
+    let mut resolution = Resolution { reader, writer, seen: BTreeSet::new() };
+    resolution.compare(reader.root_id(), writer.root_id(), findings);
 }
 
 struct Resolution<'a> {
-    names: [HashMap<&'a Name, &'a Schema>; 2],
-    /// The pairs of records that have been compared, or are being.
-    seen: BTreeSet<[String; 2]>,
+    reader: &'a Avro,
+    writer: &'a Avro,
+    /// The pairs of records and of enums that have been compared, or are being.
+    seen: BTreeSet<[TypeId; 2]>,
 }
 
-impl<'a> Resolution<'a> {
-    fn named(&self, side: usize, schema: &'a Schema) -> &'a Schema {
-        let Schema::Ref { name } = schema else { return schema };
-        self.names[side].get(name).copied().unwrap_or(schema)
-    }
+type Fields = [(Box<str>, TypeId)];
 
-    fn compare(&mut self, reader: &'a Schema, writer: &'a Schema, findings: &mut Findings) {
-        let (reader, writer) = (self.named(0, reader), self.named(1, writer));
-        let mut inner =
-            |reader, writer| findings.within(None, |it| self.compare(reader, writer, it));
-        match (reader, writer) {
-            (_, Schema::Union(writer)) => writer.variants().iter().for_each(|it| inner(reader, it)),
-            (Schema::Array(reader), Schema::Array(writer)) => inner(&reader.items, &writer.items),
-            (Schema::Map(reader), Schema::Map(writer)) => inner(&reader.types, &writer.types),
-            (Schema::Union(union), _) => {
-                let branches = union.variants().iter().map(|it| self.named(0, it));
-                let matching = branches.filter(|it| findings.step() && matches(it, writer));
-                match matching.min_by_key(|it| it.name() != writer.name()) {
-                    Some(branch) => findings.within(None, |it| self.compare(branch, writer, it)),
-                    None => {
-                        findings.add(format_args!("the reader's union lacks {}", label(writer)))
-                    }
+impl Resolution<'_> {
+    fn compare(&mut self, read: TypeId, written: TypeId, findings: &mut Findings) {
+        let Self { reader, writer, .. } = *self;
+        let mut inner = |read, written| findings.within(None, |it| self.compare(read, written, it));
+        match (reader.ty(read), writer.ty(written)) {
+            (_, Type::Union(branches)) => branches.iter().for_each(|&it| inner(read, it)),
+            (&Type::Array(read), &Type::Array(written))
+            | (&Type::Map(read), &Type::Map(written)) => inner(read, written),
+            (Type::Union(branches), _) => {
+                let tried = branches.iter().copied().take_while(|_| findings.step());
+                let matching = tried.filter(|&it| self.matches(it, written));
+                match matching.min_by_key(|&it| full_name(reader, it) != full_name(writer, written))
+                {
+                    Some(branch) => findings.within(None, |it| self.compare(branch, written, it)),
+                    None => findings
+                        .add(format_args!("the reader's union lacks {}", Label(writer, written))),
                 }
             }
-            _ if !matches(reader, writer) => {
-                findings.add(format_args!("{} cannot be read as {}", label(writer), label(reader)));
+            _ if !self.matches(read, written) => {
+                let (written, read) = (Label(writer, written), Label(reader, read));
+                findings.add(format_args!("{written} cannot be read as {read}"));
             }
-            (Schema::Record(reader), Schema::Record(writer)) => {
-                self.fields(reader, writer, findings)
+            (Type::Record(own), Type::Record(other)) if self.seen.insert([read, written]) => {
+                self.fields(read, own, other, findings);
             }
-            (Schema::Enum(reader), Schema::Enum(writer)) if reader.default.is_none() => {
-                let known = BTreeSet::from_iter(&reader.symbols);
-                for symbol in writer.symbols.iter().filter(|it| !known.contains(it)) {
+            (Type::Enum(own), Type::Enum(other))
+                if reader.name(read).is_some_and(|it| !it.has_default)
+                    && self.seen.insert([read, written]) =>
+            {
+                let known = BTreeSet::from_iter(own.iter().take_while(|_| findings.step()));
+                for symbol in other.iter().filter(|it| !known.contains(it)) {
+                    if !findings.step() {
+                        break;
+                    }
                     findings.add(format_args!("the reader's enum lacks {symbol}, and a default"));
                 }
             }
@@ -77,92 +61,59 @@ impl<'a> Resolution<'a> {
         }
     }
 
-    fn fields(
-        &mut self,
-        reader: &'a RecordSchema,
-        writer: &'a RecordSchema,
-        findings: &mut Findings,
-    ) {
-        if !self.seen.insert([reader, writer].map(|it| it.name.fullname(None))) {
-            return;
-        }
-        let written = BTreeMap::from_iter(writer.fields.iter().map(|it| (&it.name, &it.schema)));
-        for field in &reader.fields {
-            let found =
-                [&field.name].into_iter().chain(&field.aliases).find_map(|it| written.get(it));
-            findings.within(Some(&field.name), |findings| match found {
-                Some(writer) => self.compare(&field.schema, writer, findings),
-                None if field.default.is_some() => {}
+    fn fields(&mut self, record: TypeId, own: &Fields, other: &Fields, findings: &mut Findings) {
+        let written = other.iter().take_while(|_| findings.step());
+        let written = BTreeMap::from_iter(written.map(|it| (&*it.0, it.1)));
+        for (index, (name, read)) in own.iter().enumerate() {
+            let notes = self.reader.field_notes(record, index);
+            let aliases = notes.iter().flat_map(|it| &it.aliases).map(String::as_str);
+            let found = [&**name].into_iter().chain(aliases).find_map(|it| written.get(it));
+            findings.within(Some(name), |findings| match found {
+                Some(&written) => self.compare(*read, written, findings),
+                None if notes.is_some_and(|it| it.default.is_some()) => {}
                 None => findings.add("the writer lacks the field, and the reader has no default"),
             });
         }
     }
-}
 
-/// Whether the types fit, leaving aside what is inside them.
-fn matches(reader: &Schema, writer: &Schema) -> bool {
-    let is_named_alike = |name: &Name, aliases: &Aliases, written: &Name| {
-        let mut aliases = aliases.iter().flatten();
-        name.name() == written.name()
-            || aliases.any(|it| it.fullname(name.namespace()) == written.fullname(None))
-    };
-    if let (Some(reader), Some(writer)) = (fixed(reader), fixed(writer)) {
-        return reader.size == writer.size
-            && is_named_alike(&reader.name, &reader.aliases, &writer.name);
-    }
-    match (reader, writer) {
-        (Schema::Record(it), Schema::Record(writer)) => {
-            is_named_alike(&it.name, &it.aliases, &writer.name)
+    /// Whether the types fit, leaving aside what is inside them.
+    fn matches(&self, read: TypeId, written: TypeId) -> bool {
+        let (own, other) = (self.reader.ty(read), self.writer.ty(written));
+        if let (Some(name), Some(written)) = (self.reader.name(read), self.writer.name(written)) {
+            return (own.encoding(), size(own)) == (other.encoding(), size(other))
+                && (short_name(name) == short_name(written)
+                    || name.aliases.contains(&written.full_name));
         }
-        (Schema::Enum(it), Schema::Enum(writer)) => {
-            is_named_alike(&it.name, &it.aliases, &writer.name)
-        }
-        _ => match (encoding(reader), encoding(writer)) {
+        match (own.encoding(), other.encoding()) {
             ("long", "int") | ("float", "int" | "long") | ("double", "int" | "long" | "float") => {
                 true
             }
             ("string", "bytes") | ("bytes", "string") => true,
-            (reader, writer) => reader == writer,
-        },
+            (own, other) => own == other,
+        }
     }
 }
 
-fn fixed(schema: &Schema) -> Option<&FixedSchema> {
-    match schema {
-        Schema::Fixed(it)
-        | Schema::Duration(it)
-        | Schema::Uuid(UuidSchema::Fixed(it))
-        | Schema::Decimal(DecimalSchema { inner: InnerDecimalSchema::Fixed(it), .. }) => Some(it),
-        _ => None,
-    }
+fn size(ty: &Type) -> Option<usize> {
+    if let Type::Bytes(size, _) = ty { *size } else { None }
 }
 
-/// The type without any logical type, which Confluent's registry does not compare either.
-fn encoding(schema: &Schema) -> &'static str {
-    use Schema::*;
-    match schema {
-        Null => "null",
-        Boolean => "boolean",
-        Int | Date | TimeMillis => "int",
-        Long | TimeMicros | TimestampMillis | TimestampMicros | TimestampNanos
-        | LocalTimestampMillis | LocalTimestampMicros | LocalTimestampNanos => "long",
-        Float => "float",
-        Double => "double",
-        String | Uuid(UuidSchema::String) => "string",
-        Fixed(_) | Duration(_) => "fixed",
-        Decimal(_) | Uuid(_) if fixed(schema).is_some() => "fixed",
-        Bytes | BigDecimal | Decimal(_) | Uuid(_) => "bytes",
-        Array(_) => "array",
-        Map(_) => "map",
-        Union(_) => "union",
-        Record(_) => "record",
-        Enum(_) => "enum",
-        Ref { .. } => "type",
-    }
+fn full_name(schema: &Avro, ty: TypeId) -> Option<&str> {
+    schema.name(ty).map(|it| it.full_name.as_str())
 }
 
-fn label(schema: &Schema) -> String {
-    let name = schema.name().map(|it| format!(" {}", it.fullname(None))).unwrap_or_default();
-    let size = fixed(schema).map(|it| format!(" of {} bytes", it.size)).unwrap_or_default();
-    format!("{}{name}{size}", encoding(schema))
+fn short_name(name: &Named) -> &str {
+    name.full_name.rsplit('.').next().unwrap_or_default()
+}
+
+/// A type, as a conflict names it.
+struct Label<'a>(&'a Avro, TypeId);
+
+impl std::fmt::Display for Label<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let ty = self.0.ty(self.1);
+        f.write_str(ty.encoding())?;
+        full_name(self.0, self.1).map_or(Ok(()), |it| write!(f, " {it}"))?;
+        size(ty).map_or(Ok(()), |it| write!(f, " of {it} bytes"))
+    }
 }

@@ -60,11 +60,13 @@ pub fn conflicts(level: Level, new: &Whole, old: &Whole, version: u32) -> Vec<St
 fn obstacles(reader: &Whole, writer: &Whole) -> Vec<String> {
     let mut findings = Findings::default();
     match (&reader.parsed, &writer.parsed) {
-        (
-            Parsed::Avro { schema: reader, references: readers },
-            Parsed::Avro { schema: writer, references: writers },
-        ) => avro::compare([reader, writer], [readers, writers], &mut findings),
-        (Parsed::Protobuf(reader), Parsed::Protobuf(writer)) => {
+        (Parsed::Avro(reader), Parsed::Avro(writer)) => {
+            avro::compare(reader, writer, &mut findings)
+        }
+        (Parsed::FlawedProtobuf(flaw), _) | (_, Parsed::FlawedProtobuf(flaw)) => {
+            findings.add(format_args!("one of them cannot be compared: {flaw}"));
+        }
+        (Parsed::Protobuf(reader, _), Parsed::Protobuf(writer, _)) => {
             protobuf::compare(reader, writer, &mut findings);
         }
         (Parsed::Json(own), Parsed::Json(other)) => {
@@ -94,16 +96,11 @@ struct Findings {
 
 impl Findings {
     fn add(&mut self, conflict: impl Display) {
-        let place = if self.path.is_empty() {
-            String::new()
-        } else {
-            format!("at {}, ", self.path.join("."))
-        };
         // A caller that tries an alternative goes by whether the count has grown, so none is left out.
-        self.conflicts.push(if self.conflicts.len() < MAX_CONFLICTS {
-            format!("{place}{conflict}")
-        } else {
-            String::new()
+        self.conflicts.push(match (self.conflicts.len() < MAX_CONFLICTS, self.path.is_empty()) {
+            (true, true) => conflict.to_string(),
+            (true, false) => format!("at {}, {conflict}", self.path.join(".")),
+            (false, _) => String::new(),
         });
     }
 

@@ -21,14 +21,15 @@ const TAG: Tag = Tag::local(HOME, tagline_metadata::CATALOG_TAG.space(), 1);
 /// It is never written, so it ends at the shard's offset floor.
 const UNUSED_TAG: Tag = Tag::local(HOME, TAG.space(), Tag::MAX_INDEX);
 const WRITER: WriterId = WriterId(104);
-/// How many cores the parsing of schemas can keep busy.
-const DECISIONS_AT_ONCE: usize = 2;
+/// How many cores the parsing of offered schemas can keep busy, and how many more that of stored ones.
+const CORES: usize = 2;
 
 pub struct ControlShard {
     client: Client,
     catalog: watch::Receiver<Catalog>,
     logged_catalog: watch::Receiver<(Stamp, Catalog)>,
     cores: Arc<Semaphore>,
+    converting_cores: Arc<Semaphore>,
 }
 
 impl ControlShard {
@@ -37,7 +38,13 @@ impl ControlShard {
         catalog: watch::Receiver<Catalog>,
         logged_catalog: watch::Receiver<(Stamp, Catalog)>,
     ) -> Self {
-        Self { client, catalog, logged_catalog, cores: Arc::new(Semaphore::new(DECISIONS_AT_ONCE)) }
+        let [cores, converting_cores] = [(); 2].map(|()| Arc::new(Semaphore::new(CORES)));
+        Self { client, catalog, logged_catalog, cores, converting_cores }
+    }
+
+    /// Runs the conversion of a stored schema. It waits for no offered one, since consumers need it in order to start.
+    pub async fn convert<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        run_on(&self.converting_cores, work).await
     }
 
     /// The registry that the cluster follows, as of the call.
@@ -106,10 +113,17 @@ impl Log for ControlShard {
     }
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let core = Arc::clone(&self.cores).acquire_owned().await;
-        let done = tokio::task::spawn_blocking(move || (work(), drop(core)).0).await;
-        done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        run_on(&self.cores, work).await
     }
+}
+
+async fn run_on<T: Send + 'static>(
+    cores: &Arc<Semaphore>,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let core = Arc::clone(cores).acquire_owned().await;
+    let done = tokio::task::spawn_blocking(move || (work(), drop(core)).0).await;
+    done.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 impl Store<ControlShard> {

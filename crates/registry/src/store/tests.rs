@@ -114,14 +114,7 @@ impl Log for FaultyLog {
 }
 
 fn offer(text: String) -> Offer {
-    Offer {
-        format: Format::Avro,
-        text,
-        references: Vec::new(),
-        id: None,
-        version: None,
-        guid: None,
-    }
+    Offer::new(Format::Avro, text)
 }
 
 /// Any two of these are compatible, unless their fields have the same name and differ in type.

@@ -1,8 +1,9 @@
 //! Reads Avro's binary encoding. Nothing in it says where a value ends, so all before a wanted one is walked over.
 
+use tagline_batch::time::whole_count;
 use tagline_batch::varint;
 
-use super::{Avro, Content, Type};
+use super::{Avro, Content, Count, TimeType, Type};
 use crate::layout::{
     Key, Layout, Nested, Pass, Picks, Result, Time, TypeId, UNWANTED, Value, deeper, take_array,
     text,
@@ -113,8 +114,13 @@ impl Avro {
                 Value::Signed(varint::take_i32(input).ok_or(DecodeError::Malformed)?.into())
             }
             Type::Long => Value::Signed(take_long(input)?),
-            Type::Time(kind, unit) => {
-                Value::Time(Time { kind, unit, count: take_long(input)?, nanos: 0 })
+            Type::Time(TimeType { count, kind, unit, .. }) => {
+                let count = match count {
+                    Count::Int | Count::Long => take_long(input)?,
+                    Count::Double => whole_count(f64::from_le_bytes(take_array(input)?))
+                        .ok_or(DecodeError::OutOfRange)?,
+                };
+                Value::Time(Time { kind, unit, count, nanos: 0 })
             }
             Type::Float => Value::Float(f32::from_le_bytes(take_array(input)?)),
             Type::Double => Value::Double(f64::from_le_bytes(take_array(input)?)),
@@ -122,7 +128,7 @@ impl Avro {
                 (bytes, Content::Text) => Value::Text(bytes),
                 (bytes, Content::Opaque) => Value::Bytes(bytes),
                 (bytes, Content::Uuid) => Value::Uuid(bytes),
-                (bytes, Content::Decimal(scale)) => Value::Decimal(bytes, scale as i64),
+                (bytes, Content::Decimal(_, scale)) => Value::Decimal(bytes, scale as i64),
                 (mut bytes, Content::BigDecimal) => {
                     Value::Decimal(take_bytes(None, &mut bytes)?, take_long(&mut bytes)?)
                 }
@@ -142,12 +148,12 @@ impl Avro {
     fn skip(&self, ty: TypeId, input: &mut &[u8], depth: u8, pass: &Pass<'_>) -> Result<()> {
         let size = match self.branch(ty, input)?.1 {
             Type::Null => return Ok(()),
-            Type::Int | Type::Long | Type::Time(..) | Type::Enum(_) => {
+            Type::Double | Type::Time(TimeType { count: Count::Double, .. }) => Some(8),
+            Type::Int | Type::Long | Type::Time(_) | Type::Enum(_) => {
                 return take_long(input).map(drop);
             }
             Type::Bool => Some(1),
             Type::Float => Some(4),
-            Type::Double => Some(8),
             Type::Bytes(size, _) => *size,
             nested => return self.skip_members(nested, input, depth, pass).map(|it| *input = it),
         };

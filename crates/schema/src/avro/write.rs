@@ -3,13 +3,13 @@
 use serde_json::value::RawValue;
 use tagline_batch::varint::{put, put_bytes};
 
-use super::{Avro, Content, Type};
+use super::{Avro, Content, Count, TimeType, Type};
 use crate::MAX_DEPTH;
 use crate::encoder::{EncodeError, Input, Result};
 use crate::layout::{TimeKind, TypeId, Unit};
 
 impl Avro {
-    pub fn write(&self, value: Input<'_>, out: &mut Vec<u8>) -> Result<()> {
+    pub(crate) fn write(&self, value: Input<'_>, out: &mut Vec<u8>) -> Result<()> {
         self.write_as(self.root, value, 0, out)
     }
 
@@ -23,8 +23,14 @@ impl Avro {
             Type::Bool => out.push(value.parse::<bool>("a boolean")?.into()),
             Type::Int => put(out, value.number::<i32>()?.into()),
             Type::Long => put(out, value.number()?),
-            Type::Time(..) if value.is_number() => put(out, value.number()?),
-            &Type::Time(kind, unit) => put(out, count_of(value, kind, unit)?),
+            &Type::Time(TimeType { count, kind, unit, .. }) => match (count, value.is_number()) {
+                (Count::Double, true) => out.extend(value.number::<f64>()?.to_le_bytes()),
+                (Count::Double, false) => {
+                    out.extend((count_of(value, kind, unit)? as f64).to_le_bytes());
+                }
+                (_, true) => put(out, value.number()?),
+                (_, false) => put(out, count_of(value, kind, unit)?),
+            },
             Type::Float => out.extend(value.number::<f32>()?.to_le_bytes()),
             Type::Double => out.extend(value.number::<f64>()?.to_le_bytes()),
             &Type::Bytes(size, content) => write_bytes(size, content, value, out)?,
@@ -63,8 +69,11 @@ impl Avro {
                     return Err(EncodeError("the schema has no such field".into()).within(name));
                 }
                 for (index, (name, field)) in fields.iter().enumerate() {
-                    let default =
-                        || Input(self.defaults.get(&(ty, index)).map_or(RawValue::NULL, |it| it));
+                    let default = || {
+                        let default =
+                            self.field_notes(ty, index).and_then(|it| it.default.as_deref());
+                        Input(default.unwrap_or(RawValue::NULL))
+                    };
                     let given =
                         members.iter().rfind(|it| it.0 == **name).map_or_else(default, |it| it.1);
                     inner(*field, given, out).map_err(|it| it.within(name))?;
@@ -123,7 +132,7 @@ fn write_bytes(
             .map_err(|_| EncodeError::expected("a UUID"))?
             .as_bytes()
             .into(),
-        Content::Decimal(scale) => {
+        Content::Decimal(_, scale) => {
             let number = value.unscaled(scale)?;
             let needed = (128 - (number ^ number >> 127).leading_zeros() as usize) / 8 + 1;
             let padding = std::iter::repeat_n(

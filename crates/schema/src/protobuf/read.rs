@@ -25,7 +25,7 @@ struct Found<'a> {
 
 impl Layout for Protobuf {
     fn root_type(&self, message: &MessagePath) -> Option<TypeId> {
-        self.roots.get(message).map(|it| it.0)
+        self.type_at(message)
     }
 
     #[inline]

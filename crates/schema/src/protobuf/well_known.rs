@@ -1,13 +1,12 @@
 //! The standard messages that stand for one plain value, as Protobuf's JSON and Kafka Connect read them.
 
 use jiff::civil::{Date, date};
-use prost_reflect::MessageDescriptor;
 
 use super::Protobuf;
 use crate::DecodeError;
 use crate::layout::{Nested, Pass, Result, Time, TimeKind, Unit, Value};
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WellKnown {
     /// It is whichever of its fields is not null.
     Wrapper,
@@ -19,8 +18,8 @@ pub(super) enum WellKnown {
 }
 
 impl WellKnown {
-    pub fn of(message: &MessageDescriptor) -> Option<Self> {
-        Some(match message.full_name().rsplit_once('.')? {
+    pub fn of(full_name: &str) -> Option<Self> {
+        Some(match full_name.rsplit_once('.')? {
             ("google.protobuf", "Timestamp") => Self::Time(TimeKind::Instant),
             ("google.protobuf", "Duration") => Self::Time(TimeKind::Length),
             (

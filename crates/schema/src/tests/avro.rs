@@ -8,7 +8,12 @@ use serde_json::json;
 
 use super::*;
 
-fn random_type(rng: &mut SmallRng, depth: u32, names: &mut u32, may_be_union: bool) -> Value {
+pub(super) fn random_type(
+    rng: &mut SmallRng,
+    depth: u32,
+    names: &mut u32,
+    may_be_union: bool,
+) -> Value {
     let plain = ["null", "boolean", "int", "long", "float", "double", "bytes", "string", "string"];
     *names += 1;
     let name = format!("T{names}");

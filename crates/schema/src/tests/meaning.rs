@@ -91,7 +91,7 @@ fn protobufs_standard_messages_read_as_plain_values() {
             "syntax = \"proto3\"; {imports} enum E {{ A = 0; B = 5; }} message M {{ {ty} x = 1; }}"
         );
         let source = Source { format: Format::Protobuf, text: &text, references: &[] };
-        let Ok(Parsed::Protobuf(file)) = source.parse() else { panic!("{text}") };
+        let Ok(Parsed::Protobuf(file, _)) = source.parse() else { panic!("{text}") };
         let message = DynamicMessage::parse_text_format(
             file.messages().next().unwrap(),
             &format!("x: {value}"),
@@ -137,7 +137,7 @@ fn a_frame_names_the_schema_and_the_message_before_the_value_or_in_a_header() {
         (&[0][..], Ok(r#"{"a":7}"#)),
         (&[2, 0], Ok(r#"{"a":7}"#)),
         (&[2, 2], Ok(r#"{"b":7,"m":{}}"#)),
-        (&[4, 2, 2], Ok(r#"{"c":7}"#)),
+        (&[4, 2, 0], Ok(r#"{"c":7}"#)),
         (&[2, 4], Err(DecodeError::NoSuchMessage)),
         (&[1], Err(DecodeError::NoSuchMessage)),
     ] {
@@ -151,6 +151,6 @@ fn a_frame_names_the_schema_and_the_message_before_the_value_or_in_a_header() {
     }
     assert_eq!([&b"{}"[..], &[8, 7], &[0, 0], &[]].map(Framed::parse), [None; 4]);
     let named = ["ads.v1.B.C", "B.C", "A", "C"].map(|it| decoder.message_named(it));
-    let nested = Some(MessagePath::new(&[1, 1]));
+    let nested = Some(MessagePath::new(&[1, 0]));
     assert_eq!(named, [nested.clone(), nested, Some(MessagePath::default()), None]);
 }

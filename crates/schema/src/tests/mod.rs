@@ -1,8 +1,10 @@
 //! The libraries are the oracle: they read the same random bytes under random schemas.
 
 mod avro;
+mod fuzz;
 mod limits;
 mod meaning;
+mod parsing;
 mod protobuf;
 
 use rand::RngExt;
@@ -14,6 +16,11 @@ use crate::{Column, DecodeError, Decoder, Format, MessagePath, Source};
 
 fn compile(format: Format, text: &str) -> Decoder {
     Decoder::compile(&Source { format, text, references: &[] }).expect(text)
+}
+
+/// A quarter of what a thread has by default.
+fn on_a_small_stack(test: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().stack_size(512 << 10).spawn(test).unwrap().join().unwrap();
 }
 
 fn json_text(decoder: &Decoder, payload: &[u8]) -> Result<String, DecodeError> {

@@ -17,7 +17,7 @@ const TYPES: [&str; 20] = [
     "fixed64", "sfixed32", "sfixed64", "float", "double", "bytes", "E", "M0", "M1", "M2", "M2",
 ];
 
-fn random_file(rng: &mut SmallRng) -> String {
+pub(super) fn random_file(rng: &mut SmallRng) -> String {
     let version = rng.random_range(2..=3);
     let mut text = format!("syntax = \"proto{version}\"; package ads; enum E {{ A = 0; B = 1; }}");
     for message in 0..3 {
@@ -130,7 +130,7 @@ fn messages_read_as_the_library_reads_them_whole_joined_damaged_or_by_path() {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let text = random_file(rng);
         let source = Source { format: Format::Protobuf, text: &text, references: &[] };
-        let Ok(Parsed::Protobuf(file)) = source.parse() else { panic!("{text}") };
+        let Ok(Parsed::Protobuf(file, _)) = source.parse() else { panic!("{text}") };
         let (decoder, ty) = (compile(Format::Protobuf, &text), file.messages().next().unwrap());
         let oracle =
             |bytes: &[u8]| DynamicMessage::decode(ty.clone(), bytes).map(|it| expected(&it));

@@ -36,7 +36,7 @@ impl Args {
             "the latest schema of {subject} is {}",
             texts.format
         );
-        let has_message = texts.compile()?.message_named(&message).is_some();
+        let has_message = texts.decoder()?.message_named(&message).is_some();
         ensure!(has_message, "the latest schema of {subject} has no message {message}");
         Ok(Some(Limit::BareType(Some(BareType { id, message }))))
     }
