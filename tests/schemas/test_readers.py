@@ -234,6 +234,14 @@ class Following(unittest.TestCase):
         cluster.run("sql", "-e", "CREATE TABLE ids (id STRING); CREATE TABLE copies (id STRING) WITH ('format' = 'avro-confluent'); INSERT INTO copies SELECT * FROM ids")
         self.assertEqual(api("GET", "/subjects/copies-value/versions"), [1])
         wait_for("the copies", lambda: cluster.run("stream", "read", "copies").count('"id"') == 5)
+        # The other registry has no higher id, so it may only be behind.
+        stray = given[2]["id"] + 1000
+        produce(cluster.address, [click(stray, b"y"), click(given[0]["id"], b"f")])
+        wait_for("the advice", lambda: f"--give-up-schema {stray}" in cluster.attempt("status").stdout)
+        self.assertEqual(ids(), "abcde")
+        cluster.run("settings", "--give-up-schema", str(stray))
+        wait_for("the row behind it", lambda: ids() == "abcdef")
+        self.assertEqual(len(cluster.records("ids-rejects")), 2)
         cluster.run("settings", "--schema-registry", "none")
         wait_for("its own API", lambda: Api(cluster.address)("GET", "/subjects") == [])
 

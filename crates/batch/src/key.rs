@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::Headers;
+use crate::{Headers, is_same_in_any_case};
 
 /// The name and value of the header which says that a record's key is [raw](KeyFormat::Raw).
 pub const RAW_KEY_HEADER: (&str, &[u8]) = ("tagline.key-format", b"raw");
@@ -99,7 +99,7 @@ pub fn read_key<'a>(
 /// The field of this name, or failing that of this name in another case.
 fn field<'a>(object: &'a str, name: &str) -> Option<&'a str> {
     let fields: BTreeMap<String, &RawValue> = serde_json::from_str(object).ok()?;
-    let folded = || Some(fields.iter().find(|it| it.0.to_lowercase() == name.to_lowercase())?.1);
+    let folded = || Some(fields.iter().find(|it| is_same_in_any_case(it.0, name))?.1);
     fields.get(name).or_else(folded).map(|it| it.get())
 }
 

@@ -33,6 +33,7 @@ mod logical_types;
 mod lz4;
 mod number;
 pub mod plain_text;
+mod reading;
 mod recompression;
 mod record;
 pub mod time;
@@ -51,8 +52,9 @@ pub use header::{
     set_base_offset, set_leader_epoch, without_transaction,
 };
 pub use key::{KeyError, KeyFormat, KeyValue, RAW_KEY_HEADER, needs_raw_key_header, read_key};
-pub use logical_types::{Destination, LogicalTypeError, decode_logical_types};
+pub use logical_types::{CONNECTS_DECIMAL, LogicalTypeError, SCALED_DECIMAL, decode_logical_types};
 pub use number::{NotWhole, whole_number};
+pub use reading::{Reading, is_same_in_any_case};
 pub use recompression::Recompressor;
 pub use record::{Header, Headers, Record, Records};
 pub use unpacker::{MAX_UNPACKED_BYTES, Unpacker, Validated};

@@ -7,40 +7,28 @@ use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use jiff::SignedDuration;
 use serde::Deserialize;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
-use crate::plain_text;
+use crate::time::{self, Time};
+use crate::{Reading, plain_text};
 
-const PACKAGES: [&str; 3] =
-    ["org.apache.kafka.connect.data.", "io.debezium.time.", "io.debezium.data."];
-const DAY_NS: i64 = 86_400_000_000_000;
-
-/// What a field is read into.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Destination {
-    /// Nothing, or a column that keeps the JSON as it is.
-    Verbatim,
-    /// A column of numbers, which gets a date or a time as the number that stands for it.
-    Number,
-    /// A column of bytes, which gets them as `\x` and hexadecimal digits.
-    Bytes,
-    /// Any other column.
-    Other,
-}
+/// The name of Connect's decimal, whose bytes are the unscaled number.
+pub const CONNECTS_DECIMAL: &str = "org.apache.kafka.connect.data.Decimal";
+/// That of Debezium's, which is a struct of its scale and those bytes.
+pub const SCALED_DECIMAL: &str = "io.debezium.data.VariableScaleDecimal";
 
 /// A field is not what its schema says, or is out of range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a value is not of the type that its Kafka Connect schema names, or is out of range")]
 pub struct LogicalTypeError;
 
-/// The envelope with such values written plainly, if it is an envelope and has any. `destination` is given
+/// The envelope with such values written plainly, if it is an envelope and has any. `reading` is given
 /// the name of each field, or none for a payload that is no struct.
 pub fn decode_logical_types(
     envelope: &[u8],
-    destination: impl Fn(Option<&str>) -> Destination,
+    reading: impl Fn(Option<&str>) -> Reading,
 ) -> Result<Option<String>, LogicalTypeError> {
     #[derive(Deserialize)]
     struct Envelope<'a> {
@@ -52,8 +40,8 @@ pub fn decode_logical_types(
         return Ok(None);
     };
     let plain = match schema["fields"].as_array() {
-        Some(fields) => decode_struct(fields, payload.get(), |name| destination(Some(name)))?,
-        None => decode(&schema, payload.get(), destination(None))?,
+        Some(fields) => decode_struct(fields, payload.get(), |name| reading(Some(name)))?,
+        None => decode(&schema, payload.get(), &reading(None))?,
     };
     Ok(plain.map(|it| format!(r#"{{"schema":null,"payload":{it}}}"#)))
 }
@@ -61,11 +49,7 @@ pub fn decode_logical_types(
 /// The new JSON, unless it stays as it is.
 type Decoded = Result<Option<Box<RawValue>>, LogicalTypeError>;
 
-fn decode_struct(
-    schemas: &[Value],
-    json: &str,
-    destination: impl Fn(&str) -> Destination,
-) -> Decoded {
+fn decode_struct(schemas: &[Value], json: &str, reading: impl Fn(&str) -> Reading) -> Decoded {
     let Ok(mut fields) = serde_json::from_str::<BTreeMap<String, Box<RawValue>>>(json) else {
         return Ok(None);
     };
@@ -73,7 +57,7 @@ fn decode_struct(
     let schemas = schemas.iter().filter_map(|it| Some((it["field"].as_str()?, it)));
     for (name, schema) in BTreeMap::from_iter(schemas) {
         if let Some(value) = fields.get_mut(name)
-            && let Some(plain) = decode(schema, value.get(), destination(name))?
+            && let Some(plain) = decode(schema, value.get(), &reading(name))?
         {
             (*value, has_changed) = (plain, true);
         }
@@ -81,64 +65,67 @@ fn decode_struct(
     Ok(has_changed.then(|| to_raw_value(&fields).expect("its keys are strings")))
 }
 
-fn decode(schema: &Value, json: &str, destination: Destination) -> Decoded {
-    let name = schema["name"].as_str().unwrap_or_default();
-    let name = PACKAGES.iter().find_map(|it| name.strip_prefix(it));
-    let text = match (schema["type"].as_str().unwrap_or_default(), name.unwrap_or_default()) {
-        _ if destination == Destination::Verbatim || json == "null" => return Ok(None),
-        ("array", _) => {
+fn decode(schema: &Value, json: &str, reading: &Reading) -> Decoded {
+    let [kind, name] = ["type", "name"].map(|it| schema[it].as_str().unwrap_or_default());
+    let text = match (kind, name, reading) {
+        _ if *reading == Reading::Plain || json == "null" => return Ok(None),
+        ("array", ..) => {
             let items: Vec<Box<RawValue>> = serde_json::from_str(json).or(Err(LogicalTypeError))?;
-            let plain = |it: Box<RawValue>| {
-                Ok(decode(&schema["items"], it.get(), destination)?.unwrap_or(it))
-            };
-            let items: Result<Vec<_>, _> = items.into_iter().map(plain).collect();
-            return Ok(to_raw_value(&items?).ok());
+            let items = items.into_iter().map(|it| decoded(&schema["items"], it, reading));
+            return Ok(to_raw_value(&items.collect::<Result<Vec<_>, _>>()?).ok());
+        }
+        ("map", ..) if reading.has_members() => {
+            return decode_map(&schema["values"], json, reading);
+        }
+        ("struct", ..) if reading.has_members() => {
+            let fields = schema["fields"].as_array().map_or(&[][..], Vec::as_slice);
+            return decode_struct(fields, json, |name| reading.of_member(name).clone());
         }
         // With `decimal.format=NUMERIC` it is a number already.
-        (_, "Decimal") if !json.starts_with('"') => return Ok(None),
-        (_, "Decimal") => {
+        (_, CONNECTS_DECIMAL, _) if !json.starts_with('"') => return Ok(None),
+        (_, CONNECTS_DECIMAL, _) => {
             return decimal(&schema["parameters"]["scale"], json).map(Some).ok_or(LogicalTypeError);
         }
-        (_, "VariableScaleDecimal") => {
+        (_, SCALED_DECIMAL, _) => {
             let parts: Value = serde_json::from_str(json).or(Err(LogicalTypeError))?;
             return decimal(&parts["scale"], &parts["value"].to_string())
                 .map(Some)
                 .ok_or(LogicalTypeError);
         }
-        ("bytes", _) if destination == Destination::Bytes => {
-            bytes(json).map(|it| plain_text::hex(&it))
-        }
-        _ if destination == Destination::Number || json.starts_with('"') => return Ok(None),
-        (_, "Date") => after_1970(json, DAY_NS).map(|it| it.date().to_string()),
-        (_, name) => {
-            let (name, unit_ns) = match (name.strip_prefix("Micro"), name.strip_prefix("Nano")) {
-                (Some(name), _) => (name, 1_000),
-                (_, Some(name)) => (name, 1),
-                _ => (name, 1_000_000),
-            };
-            match name {
-                "Time" | "Duration" => duration(json, unit_ns).map(plain_text::hours_and_minutes),
-                "Timestamp" => after_1970(json, unit_ns).map(|it| format!("{it}Z")),
-                _ => return Ok(None),
-            }
+        ("bytes", _, Reading::Bytes) => bytes(json).map(|it| plain_text::hex(&it)),
+        _ if *reading == Reading::Number || json.starts_with('"') => return Ok(None),
+        _ => {
+            let Some((kind, unit)) = time::named_by_connect(name) else { return Ok(None) };
+            let count = json.parse().ok().or_else(|| time::whole_count(json.parse().ok()?));
+            count.and_then(|count| Time { kind, unit, count, nanos: 0 }.iso_8601())
         }
     };
     Ok(to_raw_value(&text.ok_or(LogicalTypeError)?).ok())
 }
 
+fn decoded(
+    schema: &Value,
+    json: Box<RawValue>,
+    reading: &Reading,
+) -> Result<Box<RawValue>, LogicalTypeError> {
+    Ok(decode(schema, json.get(), reading)?.unwrap_or(json))
+}
+
+/// Connect writes a map whose keys are no strings as an array of pairs.
+fn decode_map(values: &Value, json: &str, reading: &Reading) -> Decoded {
+    let pairs = |pairs: Vec<(Value, Box<RawValue>)>| {
+        let name = |key: Value| key.as_str().map_or_else(|| key.to_string(), String::from);
+        BTreeMap::from_iter(pairs.into_iter().map(|(key, value)| (name(key), value)))
+    };
+    let entries = serde_json::from_str(json).or_else(|_| serde_json::from_str(json).map(pairs));
+    let entries = entries.or(Err(LogicalTypeError))?.into_iter().map(|(key, value)| {
+        decoded(values, value, reading.of_member(&key)).map(|value| (key, value))
+    });
+    Ok(to_raw_value(&entries.collect::<Result<BTreeMap<_, _>, _>>()?).ok())
+}
+
 fn bytes(json: &str) -> Option<Vec<u8>> {
     STANDARD.decode(serde_json::from_str::<String>(json).ok()?).ok()
-}
-
-fn duration(count: &str, unit_ns: i64) -> Option<SignedDuration> {
-    let whole = || count.parse::<f64>().ok().filter(|it| it.fract() == 0.0).map(|it| it as i128);
-    SignedDuration::try_from_nanos_i128(
-        count.parse().ok().or_else(whole)?.checked_mul(unit_ns.into())?,
-    )
-}
-
-fn after_1970(count: &str, unit_ns: i64) -> Option<jiff::civil::DateTime> {
-    plain_text::after_1970(duration(count, unit_ns)?)
 }
 
 fn decimal(scale: &Value, json: &str) -> Option<Box<RawValue>> {
@@ -154,16 +141,16 @@ mod tests {
 
     use super::*;
 
-    fn plain(
-        name: &str,
-        scale: i32,
-        json: &str,
-        to: Destination,
-    ) -> Result<String, LogicalTypeError> {
+    fn plain(name: &str, scale: i32, json: &str, to: Reading) -> Result<String, LogicalTypeError> {
         let kind = if ["", "Decimal"].contains(&name) { "bytes" } else { "int64" };
-        let name = format!("org.apache.kafka.connect.data.{name}");
+        let is_debeziums = name == "VariableScaleDecimal";
+        let name = if is_debeziums {
+            SCALED_DECIMAL.into()
+        } else {
+            format!("org.apache.kafka.connect.data.{name}")
+        };
         let schema = serde_json::json!({"type": kind, "name": name, "parameters": {"scale": scale.to_string()}});
-        Ok(decode(&schema, json, to)?.map_or(json.into(), |it| it.get().into()))
+        Ok(decode(&schema, json, &to)?.map_or(json.into(), |it| it.get().into()))
     }
 
     #[test]
@@ -173,7 +160,7 @@ mod tests {
             let (number, scale) =
                 (rng.random::<i128>() >> rng.random_range(0..128), rng.random_range(0..45));
             let json = format!("\"{}\"", STANDARD.encode(number.to_be_bytes()));
-            let text = plain("Decimal", scale, &json, Destination::Number).unwrap();
+            let text = plain("Decimal", scale, &json, Reading::Number).unwrap();
             assert_eq!(text.replace('.', "").parse(), Ok(number));
             assert_eq!(text.split_once('.').unwrap_or_default().1.len(), scale as usize);
         }
@@ -182,22 +169,35 @@ mod tests {
     #[test]
     fn a_value_is_decoded_only_for_a_column_that_would_misread_it() {
         for (name, json, to, expected) in [
-            ("Date", "2932896", Destination::Other, r#""9999-12-31""#),
-            ("Date", "-1", Destination::Other, r#""1969-12-31""#),
-            ("Date", "20822", Destination::Number, "20822"),
-            ("Time", "120000", Destination::Other, r#""00:02:00""#),
-            ("MicroTimestamp", "1500001", Destination::Other, r#""1970-01-01T00:00:01.500001Z""#),
-            ("", r#""AQID""#, Destination::Bytes, r#""\\x010203""#),
-            ("", r#""AQID""#, Destination::Other, r#""AQID""#),
-            ("MicroTime", "-90000500000", Destination::Other, r#""-25:00:00.5""#),
-            ("MicroDuration", "9.0E7", Destination::Other, r#""00:01:30""#),
-            ("VariableScaleDecimal", r#"{"scale":2,"value":"BOI="}"#, Destination::Number, "12.50"),
-            ("Decimal", "12.5", Destination::Number, "12.5"),
-            ("Decimal", r#""BOI=""#, Destination::Verbatim, r#""BOI=""#),
+            ("Date", "2932896", Reading::Text, r#""9999-12-31""#),
+            ("Date", "-1", Reading::Text, r#""1969-12-31""#),
+            ("Date", "20822", Reading::Number, "20822"),
+            ("Time", "120000", Reading::Text, r#""00:02:00""#),
+            ("MicroTimestamp", "1500001", Reading::Text, r#""1970-01-01T00:00:01.500001Z""#),
+            ("", r#""AQID""#, Reading::Bytes, r#""\\x010203""#),
+            ("", r#""AQID""#, Reading::Text, r#""AQID""#),
+            ("MicroTime", "-90000500000", Reading::Text, r#""-25:00:00.5""#),
+            ("MicroDuration", "9.0E7", Reading::Text, r#""00:01:30""#),
+            ("VariableScaleDecimal", r#"{"scale":2,"value":"BOI="}"#, Reading::Number, "12.50"),
+            ("Decimal", "12.5", Reading::Number, "12.5"),
+            ("Decimal", r#""BOI=""#, Reading::Plain, r#""BOI=""#),
         ] {
             assert_eq!(plain(name, 2, json, to).unwrap(), expected);
         }
-        assert_eq!(plain("Decimal", -2, r#""BOI=""#, Destination::Number).unwrap(), "1250E2");
+        assert_eq!(plain("Decimal", -2, r#""BOI=""#, Reading::Number).unwrap(), "1250E2");
+    }
+
+    #[test]
+    fn a_value_within_a_struct_or_a_map_is_decoded_for_its_part_of_the_column() {
+        let price = serde_json::json!({"field": "Price", "type": "bytes", "name": CONNECTS_DECIMAL, "parameters": {"scale": "2"}});
+        let schema =
+            serde_json::json!({"type": "map", "values": {"type": "struct", "fields": [price]}});
+        let reading =
+            Reading::Values(Reading::Fields([("price".into(), Reading::Number)].into()).into());
+        for json in [r#"{"7":{"Price":"1234"}}"#, r#"[[7,{"Price":"1234"}]]"#] {
+            let plain = decode(&schema, json, &reading).unwrap().unwrap();
+            assert_eq!(plain.get(), r#"{"7":{"Price":-26588.24}}"#);
+        }
     }
 
     #[test]
@@ -210,7 +210,7 @@ mod tests {
                 .choose(&mut rng)
                 .unwrap();
             let scale = rng.random::<i32>() >> rng.random_range(14..32);
-            match plain(names.choose(&mut rng).unwrap(), scale, json, Destination::Bytes) {
+            match plain(names.choose(&mut rng).unwrap(), scale, json, Reading::Bytes) {
                 Ok(text) => assert!(serde_json::from_str::<&RawValue>(&text).is_ok(), "{text}"),
                 Err(LogicalTypeError) => errors += 1,
             }

@@ -1,6 +1,9 @@
 //! Choosing records by their keys and their times, for people who search a stream.
 
+use std::collections::BTreeMap;
+
 use serde_json::Value;
+use serde_json::value::RawValue;
 use tagline_batch::Record;
 
 use crate::{RecordText, SchemaLookupError};
@@ -67,8 +70,44 @@ impl RecordFilter {
         let (Some((text, value)), Some(key)) = (&self.key, key) else { return false };
         let is_it = |value: &Value| match value.as_str() {
             Some(unquoted) => key == unquoted.as_bytes(),
-            None => serde_json::from_slice::<Value>(key).is_ok_and(|it| it == *value),
+            None => {
+                serde_json::from_slice::<Value>(key).is_ok_and(|it| it == *value)
+                    && str::from_utf8(key).is_ok_and(|key| has_same_digits(text.trim(), key.trim()))
+            }
         };
         key == text.as_bytes() || value.as_ref().is_some_and(is_it)
+    }
+}
+
+/// Whether two texts that are equal as [`Value`]s also have the same numbers, which those round to doubles.
+fn has_same_digits(one: &str, other: &str) -> bool {
+    fn parts(json: &str) -> Vec<&RawValue> {
+        let fields = serde_json::from_str::<BTreeMap<String, &RawValue>>(json);
+        let values = fields.map(|it| it.into_values().collect());
+        values.or_else(|_| serde_json::from_str(json)).unwrap_or_default()
+    }
+    fn digits(number: &str) -> String {
+        let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.replace(['-', '.'], "").trim_matches('0').into()
+    }
+    match one.as_bytes() {
+        [b'{' | b'[', ..] => {
+            parts(one).iter().zip(parts(other)).all(|it| has_same_digits(it.0.get(), it.1.get()))
+        }
+        [b'-' | b'0'..=b'9', ..] => digits(one) == digits(other),
+        _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_that_round_to_one_double_are_different_keys() {
+        let wanted = r#"{"id": [1000000000000000000001], "price": 1.50}"#;
+        let filter = RecordFilter::new(Some(wanted.into()), None, None).unwrap();
+        let keys = [1, 2].map(|it| format!(r#"{{"price":1.5,"id":[100000000000000000000{it}]}}"#));
+        assert_eq!(keys.map(|it| filter.has_key(Some(it.as_bytes()))), [true, false]);
     }
 }

@@ -4,9 +4,9 @@ use std::borrow::Cow;
 
 use serde::de::IgnoredAny;
 use tagline_batch::{Record, Unframed};
-use tagline_schema::{RecordReader, Schemas};
+use tagline_schema::{Framed, RecordReader, SchemaId, Schemas};
 
-use crate::{Admin, SchemaClient, SchemaLookupError, Stream};
+use crate::{Admin, SchemaClient, SchemaLookupError, SchemaName, Stream};
 
 /// A record's key and value.
 pub type KeyAndValue<'a> = [Option<Cow<'a, [u8]>>; 2];
@@ -14,6 +14,8 @@ pub type KeyAndValue<'a> = [Option<Cow<'a, [u8]>>; 2];
 /// Turns one stream's binary records into JSON.
 pub struct RecordText {
     client: SchemaClient,
+    key_subject: String,
+    has_key_subject: Option<bool>,
     schemas: Schemas,
     keys: RecordReader,
     values: RecordReader,
@@ -24,7 +26,9 @@ impl RecordText {
     pub fn new(admin: Admin, stream: &Stream) -> Self {
         let values = RecordReader::of_values(stream.bare_type.clone(), None);
         Self {
-            client: SchemaClient::new(admin),
+            client: SchemaClient::new(admin).lenient(),
+            key_subject: format!("{}-key", stream.name),
+            has_key_subject: None,
             schemas: Schemas::default(),
             keys: RecordReader::of_keys(None),
             values,
@@ -40,6 +44,26 @@ impl RecordText {
     /// See [`Schemas::forget_absences`].
     pub fn forget_absences(&mut self) {
         self.schemas.forget_absences();
+        self.has_key_subject.take_if(|it| !*it);
+    }
+
+    /// Whether the key of a record whose value has no schema may have one. One binary key in 128 would seem to.
+    async fn may_have_key_schema(
+        &mut self,
+        record: &Record<'_>,
+    ) -> Result<bool, SchemaLookupError> {
+        if record.headers().any(|it| it.0 == Framed::KEY_HEADER) {
+            return Ok(true);
+        } else if record.key.and_then(Framed::parse).is_none_or(|it| it.schema == SchemaId::Id(0)) {
+            return Ok(false);
+        } else if self.has_key_subject.is_none() {
+            let latest = match self.client.get(SchemaName::Latest(self.key_subject.clone())).await {
+                Err(SchemaLookupError::Forbidden) => None,
+                latest => latest?,
+            };
+            self.has_key_subject = Some(latest.is_some());
+        }
+        Ok(self.has_key_subject == Some(true))
     }
 
     /// A key or a value that is damaged, or whose schema does not exist, stays as it is.
@@ -47,17 +71,18 @@ impl RecordText {
         &mut self,
         record: &Record<'a>,
     ) -> Result<KeyAndValue<'a>, SchemaLookupError> {
-        let Self { client, schemas, keys, values } = self;
+        let Self { client, schemas, values, .. } = self;
         let [mut key, mut value] = [record.key, record.value].map(|it| it.map(Cow::Borrowed));
         if let Some(bytes) = record.value {
             let read = |it: &mut _| values.value_as_json(it, bytes, record.headers());
             match (client.read(schemas, read).await?, framed_json(bytes)) {
                 (Ok(Some(json)), _) => value = Some(json.into()),
                 (Ok(None), Some(json)) => value = Some(json.into()),
-                // Its key is unlikely to have a schema, and one binary key in 128 would seem to.
+                (Ok(None) | Err(_), _) if self.may_have_key_schema(record).await? => {}
                 (Ok(None) | Err(_), _) => return Ok([key, value]),
             }
         }
+        let Self { client, schemas, keys, .. } = self;
         if let Some(bytes) = record.key {
             let read = |it: &mut _| keys.key_as_json(it, bytes, record.headers());
             if let Ok(Some(json)) = client.read(schemas, read).await? {

@@ -117,6 +117,9 @@ pub struct TaskReport {
     /// The part of its state of which a takeover reads only the indexes.
     #[serde(with = "FieldSince::<22>")]
     pub on_demand_bytes: u64,
+    /// The schema that it has been waiting for, and why.
+    #[serde(with = "FieldSince::<23>")]
+    pub awaited_schema: Option<String>,
     /// The [`AssignedTasks::reconnections`] since which the log has confirmed that.
     #[serde(skip)]
     pub reconnections: u32,

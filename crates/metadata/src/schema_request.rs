@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tagline_log::VariantSince;
 use tagline_schema::{SchemaId, SchemaTexts, Schemas, Unread};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::Admin;
 use crate::protocol::{Reply, Request, encode};
+use crate::{Admin, FollowedRegistry};
 
 /// The first format that has a registry.
 pub const REGISTRY_FORMAT: u32 = 22;
+/// The first in which ids can be given up or compared with another registry's, and tasks report what they wait for.
+pub const GIVING_UP_FORMAT: u32 = 23;
 /// How long one node gets to answer. It goes on copying a schema from another registry after that.
 pub const SCHEMA_PATIENCE: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -28,6 +31,12 @@ pub enum SchemaName {
     Latest(String),
     /// This one, which is registered under the subject unless it is there already.
     Offered(String, SchemaTexts),
+    /// None. No reader is to wait any more for a schema with one of these ids.
+    #[serde(with = "VariantSince::<23>")]
+    GivenUp(RangeInclusive<SchemaId>),
+    /// None. Some of the schemas from this id on are compared with those of a registry that is to be followed.
+    #[serde(with = "VariantSince::<23>")]
+    Compared((FollowedRegistry, u32)),
 }
 
 /// See [`Request::Schema`].
@@ -52,8 +61,12 @@ pub enum SchemaAnswer {
     Forbidden,
     /// Why the node cannot tell just now.
     Unknown(String),
-    /// Why an offered schema cannot be registered.
+    /// Why an offered schema cannot be registered, or a request is refused. For an id, it is why its records can be neither
+    /// read nor rejected: the schema may have been lost, or be on its way.
     Refused(String),
+    /// The request has been served. A comparison is to go on from this id, if one is given.
+    #[serde(with = "VariantSince::<23>")]
+    Done(Option<u32>),
 }
 
 /// A question on its way to the registry. Dropping it tells the asker to try elsewhere.
@@ -85,20 +98,25 @@ pub enum SchemaLookupError {
     Refused(String),
 }
 
-/// What [`SchemaAnswer::Found`] or [`SchemaAnswer::Absent`] has.
-type FoundOrAbsent = Result<(u32, SchemaTexts), Option<RangeInclusive<SchemaId>>>;
-
 /// Asks a cluster's nodes for schemas.
 #[derive(Clone)]
 pub struct SchemaClient {
     admin: Admin,
     pub(crate) user: Option<String>,
+    is_lenient: bool,
 }
 
 impl SchemaClient {
     /// It has the rights of `admin`.
     pub fn new(admin: Admin) -> Self {
-        Self { admin, user: None }
+        Self { admin, user: None, is_lenient: false }
+    }
+
+    /// The same for a reader that loses nothing if it takes a record as it is. To that, a schema is absent if it may have
+    /// been lost, or does not compile.
+    #[must_use]
+    pub fn lenient(self) -> Self {
+        Self { is_lenient: true, ..self }
     }
 
     /// A schema with its number, or none if it is certain that there is none. It asks the nodes in turn.
@@ -106,7 +124,8 @@ impl SchemaClient {
         &self,
         name: SchemaName,
     ) -> Result<Option<(u32, SchemaTexts)>, SchemaLookupError> {
-        self.ask(name).await.map(Result::ok)
+        let answer = self.ask(name).await?;
+        Ok(if let SchemaAnswer::Found(id, texts) = answer { Some((id, texts)) } else { None })
     }
 
     /// Adds the registry's answer about an id to `schemas`, and gives the schema if there is one.
@@ -115,15 +134,43 @@ impl SchemaClient {
         schemas: &mut Schemas,
         id: SchemaId,
     ) -> Result<Option<SchemaTexts>, SchemaLookupError> {
-        let answer = self.ask(SchemaName::Id(id)).await?;
-        match &answer {
-            Ok((_, texts)) => schemas.learn(id, Some(texts)),
-            Err(absent) => schemas.learn_absence(absent.clone().unwrap_or(id..=id)),
-        }
-        Ok(answer.ok().map(|it| it.1))
+        let absent = match self.ask(SchemaName::Id(id)).await {
+            Ok(SchemaAnswer::Found(_, texts)) => match schemas.learn(id, Some(&texts)) {
+                Ok(()) => return Ok(Some(texts)),
+                Err(error) if !self.is_lenient => return Err(SchemaLookupError::Refused(error.0)),
+                Err(_) => None,
+            },
+            Ok(SchemaAnswer::Absent(ids)) => ids,
+            Err(SchemaLookupError::Refused(why)) if !self.is_lenient => {
+                return Err(SchemaLookupError::Refused(format!(
+                    "a record needs the schema {id}: {why}"
+                )));
+            }
+            Ok(_) | Err(SchemaLookupError::Refused(_)) => None,
+            Err(error) => return Err(error),
+        };
+        schemas.learn_absence(absent.unwrap_or(id..=id));
+        Ok(None)
     }
 
-    async fn ask(&self, name: SchemaName) -> Result<FoundOrAbsent, SchemaLookupError> {
+    /// Has the records of these ids rejected for as long as they have no usable schema. It needs [`GIVING_UP_FORMAT`].
+    pub async fn give_up(&self, ids: RangeInclusive<SchemaId>) -> Result<(), SchemaLookupError> {
+        self.ask(SchemaName::GivenUp(ids)).await.map(drop)
+    }
+
+    /// Fails if an id of the cluster's means something else in this registry, or may come to. It needs [`GIVING_UP_FORMAT`].
+    pub async fn compare_with(&self, other: &FollowedRegistry) -> Result<(), SchemaLookupError> {
+        let mut from = 0;
+        while let SchemaAnswer::Done(Some(next)) =
+            self.ask(SchemaName::Compared((other.clone(), from))).await?
+        {
+            from = next;
+        }
+        Ok(())
+    }
+
+    /// Gives the first answer that is no failure.
+    async fn ask(&self, name: SchemaName) -> Result<SchemaAnswer, SchemaLookupError> {
         let request =
             Request::Schema(SchemaQuery { name, user: self.user.clone(), logged_ms: None });
         let admin = Admin::new(self.admin.client().with_patience(SCHEMA_PATIENCE));
@@ -131,24 +178,11 @@ impl SchemaClient {
         let attempts = async {
             loop {
                 let topology = admin.client().topology().await;
-                if topology.format() < REGISTRY_FORMAT
-                    && self
-                        .admin
-                        .confirmed_catalog()
-                        .await
-                        .is_ok_and(|it| it.format() < REGISTRY_FORMAT)
-                {
-                    return Ok(Err(Some(SchemaId::Id(0)..=SchemaId::Guid([u8::MAX; 16]))));
-                }
                 let mut nodes = Vec::from_iter(topology.nodes.keys().copied());
                 let first = rand::random_range(0..nodes.len().max(1));
                 nodes.rotate_left(first);
                 for node in nodes {
                     match admin.ask(node, &request).await {
-                        Some(Reply::Schema(SchemaAnswer::Found(id, texts))) => {
-                            return Ok(Ok((id, texts)));
-                        }
-                        Some(Reply::Schema(SchemaAnswer::Absent(ids))) => return Ok(Err(ids)),
                         Some(Reply::Schema(SchemaAnswer::Forbidden)) => {
                             return Err(SchemaLookupError::Forbidden);
                         }
@@ -156,6 +190,7 @@ impl SchemaClient {
                             return Err(SchemaLookupError::Refused(why));
                         }
                         Some(Reply::Schema(SchemaAnswer::Unknown(why))) => cause = why,
+                        Some(Reply::Schema(answer)) => return Ok(answer),
                         _ => {}
                     }
                 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use tagline_log::Stamp;
-use tagline_schema::{Format, Parsed, SchemaId, Source};
+use tagline_log::{FieldSince, Stamp, VariantSince};
+use tagline_schema::{Format, Parsed, SchemaId, SchemaTexts, Source};
 
 use crate::compatibility::Level;
 use crate::error::{RegistryError, Result};
@@ -67,6 +67,9 @@ pub enum Change {
         id: u32,
         guid: Digest,
     },
+    /// No reader waits any more for a schema with an id from the first to the second.
+    #[serde(with = "VariantSince::<23>")]
+    GiveUp((SchemaId, SchemaId)),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +81,13 @@ pub struct Schema {
     pub digest: Digest,
     /// What names it in a record's header. It is the digest, unless the schema was imported with another.
     pub guid: Digest,
+}
+
+impl Schema {
+    /// The digest of a schema that is copied from a followed registry. It need not parse, so it equals no other.
+    pub fn digest_of_copy(id: u32) -> Digest {
+        u128::from(id).to_be_bytes()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +134,8 @@ pub struct Contents {
     ids: OrdMap<Digest, u32>,
     /// Each id with each subject that has ever had it.
     uses: OrdSet<(u32, String)>,
+    #[serde(with = "FieldSince::<23>")]
+    given_up: OrdSet<(SchemaId, SchemaId)>,
 }
 
 impl Contents {
@@ -152,6 +164,7 @@ impl Contents {
             }
             Change::AddUse { id, subject } => _ = self.uses.insert((id, subject)),
             Change::AddGuid { id, guid } => _ = self.ids.insert(guid, id),
+            Change::GiveUp(ids) => _ = self.given_up.insert(ids),
             Change::SetLevel { subject, level } => set(&mut self.levels, subject, level),
             Change::SetMode { subject, mode } => set(&mut self.modes, subject, mode),
         }
@@ -184,6 +197,20 @@ impl Contents {
                 SchemaId::Guid(first.to_be_bytes())..=SchemaId::Guid(last.to_be_bytes())
             }
         }
+    }
+
+    /// The ids with which this one has been given up, if it has.
+    pub fn given_up_with(&self, id: SchemaId) -> Option<RangeInclusive<SchemaId>> {
+        self.given_up.iter().map(|&(first, last)| first..=last).find(|it| it.contains(&id))
+    }
+
+    /// A schema as readers get it.
+    pub fn texts(&self, id: u32) -> Option<SchemaTexts> {
+        let schema = self.schemas.get(&id)?;
+        // Only a copied schema can be over the limits. It then does not compile.
+        let references = self.resolve(&schema.references).unwrap_or_default();
+        let references = references.into_iter().map(|it| (it.0.into(), it.1.into())).collect();
+        Some(SchemaTexts { format: schema.format, text: schema.text.clone(), references })
     }
 
     /// The subjects that have or had the schema.

@@ -11,6 +11,8 @@ pub const MAX_ID: u32 = i32::MAX as u32;
 /// Ids trail the clock by at most this, so that so many can be given out at once. They rise with it even when no
 /// restore is known, which keeps them apart from another registry's, and from those that a disk's snapshot undid.
 const LONGEST_LAG_S: u64 = 1_000_000;
+/// The clock gives out no id up to this one, so those are another registry's.
+pub const LAST_FOREIGN_ID: u32 = 1_000_000;
 
 /// What the control shard says of the time.
 #[derive(Clone, Copy, Debug)]
@@ -21,10 +23,18 @@ pub struct IdClock {
     pub offset_floor: u64,
 }
 
+fn seconds(offset: u64) -> u64 {
+    offset / OFFSET_FLOOR_PER_MS / 1000
+}
+
 impl IdClock {
+    /// The highest id that a history which was undone can have given out, if there was one.
+    pub fn last_lost(self) -> Option<u32> {
+        (self.offset_floor > 0).then(|| seconds(self.offset_floor).min(MAX_ID.into()) as u32)
+    }
+
     /// The first free id above `last_issued`, or the seconds until the clock allows that.
     pub fn next(self, last_issued: u32, is_taken: impl Fn(u32) -> bool) -> Result<u32, u64> {
-        let seconds = |offset: u64| offset / OFFSET_FLOOR_PER_MS / 1000;
         let now_s = seconds(offset_floor(self.now_ms)).min(MAX_ID.into());
         let used = seconds(self.offset_floor).max(now_s.saturating_sub(LONGEST_LAG_S));
         let mut id = used.max(last_issued.into()) + 1;

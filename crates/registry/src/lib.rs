@@ -6,6 +6,7 @@
 //!
 //! An id stands for one schema for good, whatever is deleted or restored (`ids`).
 
+mod absence;
 mod api;
 mod canonical;
 mod compatibility;

@@ -1,17 +1,21 @@
 //! Answers the questions of jobs, sinks and commands, which come on the log's own protocol.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tagline_metadata::{Catalog, Right, SchemaAnswer, SchemaName, SchemaQuery, SchemaRequest};
+use tagline_metadata::{
+    Catalog, GIVING_UP_FORMAT, Right, SchemaAnswer, SchemaName, SchemaQuery, SchemaRequest,
+};
 use tagline_schema::{SchemaId, SchemaTexts};
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use crate::contents::Contents;
+use crate::absence;
+use crate::contents::{Change, Contents};
 use crate::error::RegistryError;
 use crate::rights::Caller;
 use crate::rules::{self, Offer, check_name};
 use crate::store::{ControlShard, Store};
-use crate::upstream::Follower;
+use crate::upstream::{Follower, Outcome, Wanted};
 
 /// How many questions may wait for the control shard or another registry. Further ones are told to try elsewhere.
 const MAX_WAITING: usize = 4096;
@@ -38,6 +42,7 @@ pub async fn serve(
         let (caller, copy) =
             (Caller(account.flatten().map(Arc::unwrap_or_clone)), desk.store.copy());
         if let SchemaName::Id(id) = request.query.name
+            && copy.given_up_with(id).is_none()
             && let found @ SchemaAnswer::Found(..) = show(&copy, &caller, number_of(&copy, id))
         {
             request.answer(found);
@@ -55,34 +60,91 @@ pub async fn serve(
 
 impl Desk {
     async fn find(&self, caller: &Caller, query: &SchemaQuery) -> anyhow::Result<SchemaAnswer> {
-        let name = &query.name;
-        if matches!(name, SchemaName::Latest(subject) if !caller.may_see(subject)) {
+        match &query.name {
+            SchemaName::Id(id) => self.by_id(caller, *id, query.logged_ms).await,
+            SchemaName::Latest(subject) => self.latest(caller, subject).await,
+            SchemaName::Offered(subject, texts) => {
+                self.register(caller, self.follower().await?, subject, texts).await
+            }
+            _ if caller.check(Right::Admin, "").is_err() => {
+                Ok(SchemaAnswer::Refused("only an administrator may do that".into()))
+            }
+            SchemaName::GivenUp(ids) => self.give_up(caller, ids.clone()).await,
+            SchemaName::Compared((other, from)) => {
+                Follower::new(other.clone())?.compare(&self.store, *from).await
+            }
+        }
+    }
+
+    async fn by_id(
+        &self,
+        caller: &Caller,
+        id: SchemaId,
+        logged_ms: Option<u64>,
+    ) -> anyhow::Result<SchemaAnswer> {
+        let copy = self.store.copy();
+        // Only a schema that has been given up comes this far although the node has it.
+        if let SchemaAnswer::Found(number, texts) = show(&copy, caller, number_of(&copy, id)) {
+            let is_given_up = copy.given_up_with(id).is_some();
+            let judge = move || match is_given_up && texts.decoder().is_err() {
+                true => SchemaAnswer::Absent(None),
+                false => SchemaAnswer::Found(number, texts),
+            };
+            return Ok(self.store.log.convert(judge).await);
+        }
+        let (confirmed, follower) =
+            futures::join!(self.store.confirmed_with_clock(), self.follower());
+        let (contents, clock) = confirmed?;
+        let number = number_of(&contents, id);
+        Ok(match (show(&contents, caller, number), follower?) {
+            // The schema may also have gained a subject that the caller can see.
+            (SchemaAnswer::Absent(_) | SchemaAnswer::Forbidden, Some(follower)) => {
+                match follower.copy(&self.store, Wanted::Id(id), logged_ms).await? {
+                    Outcome::Found(copied) => show(&self.store.copy(), caller, Some(copied)),
+                    Outcome::Doubtful(why)
+                        if number.is_none() && contents.given_up_with(id).is_none() =>
+                    {
+                        SchemaAnswer::Refused(format!("{why}. {}", id.how_to_give_up()))
+                    }
+                    Outcome::Doubtful(_) | Outcome::Absent => show(&contents, caller, number),
+                }
+            }
+            (SchemaAnswer::Absent(_), None) => absence::judge(&contents, clock, id),
+            (answer, _) => answer,
+        })
+    }
+
+    async fn latest(&self, caller: &Caller, subject: &str) -> anyhow::Result<SchemaAnswer> {
+        if !caller.may_see(subject) {
             return Ok(SchemaAnswer::Forbidden);
         }
         let (contents, follower) = futures::join!(self.store.confirmed(), self.follower());
-        let (contents, follower) = (contents?, follower?);
-        let id = match name {
-            SchemaName::Offered(subject, texts) => {
-                return self.register(caller, follower, subject, texts).await;
-            }
-            SchemaName::Id(id) => number_of(&contents, *id),
-            SchemaName::Latest(_) if follower.is_some() => None,
-            SchemaName::Latest(subject) => {
-                contents.version(subject, None, false).ok().map(|it| it.1)
-            }
+        let contents = contents?;
+        let Some(follower) = follower? else {
+            return Ok(show(
+                &contents,
+                caller,
+                contents.version(subject, None, false).ok().map(|it| it.1),
+            ));
         };
-        match (show(&contents, caller, id), follower) {
-            // The schema may also have gained a subject that the caller can see.
-            (SchemaAnswer::Absent(_) | SchemaAnswer::Forbidden, Some(follower)) => {
-                let copied = follower.copy(&self.store, name, query.logged_ms).await?;
-                Ok(show(&self.store.copy(), caller, copied.or(id)))
-            }
-            (SchemaAnswer::Absent(_), None) => Ok(SchemaAnswer::Absent(match name {
-                SchemaName::Id(id) => Some(contents.free_ids_around(*id)),
-                SchemaName::Latest(_) | SchemaName::Offered(..) => None,
-            })),
-            (answer, _) => Ok(answer),
-        }
+        Ok(match follower.copy(&self.store, Wanted::Latest(subject), None).await? {
+            Outcome::Found(id) => show(&self.store.copy(), caller, Some(id)),
+            Outcome::Absent | Outcome::Doubtful(_) => show(&contents, caller, None),
+        })
+    }
+
+    async fn give_up(
+        &self,
+        caller: &Caller,
+        ids: RangeInclusive<SchemaId>,
+    ) -> anyhow::Result<SchemaAnswer> {
+        self.store.log.check_has(GIVING_UP_FORMAT)?;
+        let decide = move |contents: &Contents, _| {
+            let is_new = contents.given_up_with(*ids.start()).is_none_or(|it| it.end() < ids.end());
+            Ok(((), Vec::from_iter(is_new.then_some(Change::GiveUp((*ids.start(), *ids.end()))))))
+        };
+        self.store.change(caller, decide).await?;
+        Ok(SchemaAnswer::Done(None))
     }
 
     async fn register(
@@ -131,17 +193,9 @@ fn number_of(contents: &Contents, id: SchemaId) -> Option<u32> {
 }
 
 fn show(contents: &Contents, caller: &Caller, id: Option<u32>) -> SchemaAnswer {
-    let Some((id, schema)) = id.and_then(|id| Some((id, contents.schemas.get(&id)?))) else {
-        return SchemaAnswer::Absent(None);
-    };
-    if !caller.may_see_schema(contents, id) {
-        return SchemaAnswer::Forbidden;
+    match id.and_then(|id| Some((id, contents.texts(id)?))) {
+        Some((id, texts)) if caller.may_see_schema(contents, id) => SchemaAnswer::Found(id, texts),
+        Some(_) => SchemaAnswer::Forbidden,
+        None => SchemaAnswer::Absent(None),
     }
-    // Only a copied schema can be over the limits. It then does not compile.
-    let references = contents.resolve(&schema.references).unwrap_or_default();
-    let references = references.into_iter().map(|it| (it.0.into(), it.1.into())).collect();
-    SchemaAnswer::Found(
-        id,
-        SchemaTexts { format: schema.format, text: schema.text.clone(), references },
-    )
 }

@@ -7,8 +7,7 @@ use crate::json::Json;
 use crate::layout::{Layout, Pass, Result, Scratch, TypeId};
 use crate::protobuf::{Files, Protobuf};
 use crate::{
-    Column, DecodeError, Format, MAX_JSON_BYTES, MessagePath, Projection, Reading, SchemaError,
-    Source, render,
+    Column, DecodeError, Format, MessagePath, Projection, Reading, SchemaError, Source, render,
 };
 
 /// Reads the records that were written with one schema. Clones share their tables.
@@ -78,18 +77,19 @@ impl Decoder {
 
     /// Appends the whole record as JSON, with every field of its schema. If it fails, `out` is as it was.
     pub fn to_json(&self, message: &MessagePath, payload: &[u8], out: &mut Vec<u8>) -> Result<()> {
-        self.to_json_as(Reading::Plain, message, payload, out)
+        self.to_json_as(&Reading::Plain, message, payload, out)
     }
 
     pub(crate) fn to_json_as(
         &self,
-        reading: Reading,
+        reading: &Reading,
         message: &MessagePath,
         payload: &[u8],
         out: &mut Vec<u8>,
     ) -> Result<()> {
         let (ty, scratch, start) = (self.root_type(message)?, Scratch::default(), out.len());
-        let (pass, limit) = (Pass::new(payload, &scratch), start + MAX_JSON_BYTES);
+        let pass = Pass::new(payload, &scratch);
+        let limit = start + pass.json_bytes_left.get();
         with_layout!(self, |layout| layout
             .root(ty, payload, &pass)
             .and_then(|root| render::write(layout, root, reading, &pass, out, limit)))

@@ -31,6 +31,6 @@ pub enum DecodeError {
     TooDeep,
     #[error("the record has far more values than bytes")]
     TooManyValues,
-    #[error("the record would take over {} MiB as JSON", MAX_JSON_BYTES >> 20)]
+    #[error("the record would take over {} MiB as JSON, or thousands of times its size", MAX_JSON_BYTES >> 20)]
     TooLarge,
 }

@@ -21,6 +21,28 @@ pub enum SchemaId {
     Guid([u8; 16]),
 }
 
+impl SchemaId {
+    /// All that there can be.
+    pub const GUIDS: std::ops::RangeInclusive<Self> =
+        Self::Guid([0; 16])..=Self::Guid([u8::MAX; 16]);
+
+    /// A sentence for an operator whose tasks wait for this schema.
+    pub fn how_to_give_up(self) -> String {
+        format!(
+            "To have its records rejected instead, run `tagline settings --give-up-schema {self}`"
+        )
+    }
+}
+
+impl std::str::FromStr for SchemaId {
+    type Err = uuid::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let guid = |_| uuid::Uuid::try_parse(text).map(|it| Self::Guid(it.into_bytes()));
+        text.parse().map(Self::Id).or_else(guid)
+    }
+}
+
 impl std::fmt::Display for SchemaId {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match *self {
@@ -79,6 +101,10 @@ impl<'a> Framed<'a> {
     /// Reads the frame in a header, which belongs to this key or value.
     pub fn from_header(header: &'a [u8], payload: &'a [u8]) -> Option<Self> {
         Some(Self { apart: Some(payload), ..Self::parse(header)? })
+    }
+
+    pub(crate) fn is_prefix(self) -> bool {
+        self.apart.is_none()
     }
 
     /// The type of the record and its bytes, given the format of its schema.

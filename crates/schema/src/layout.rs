@@ -11,6 +11,9 @@ use crate::{DecodeError, MAX_DEPTH, MAX_JSON_BYTES, MessagePath};
 /// and a nested one is passed over once for each level around it.
 const FREE_VALUES: usize = 1 << 16;
 const VALUES_PER_BYTE: usize = 32;
+/// The same for its JSON, in which each value has the name of its field.
+const FREE_JSON_BYTES: usize = 4 << 20;
+const JSON_BYTES_PER_BYTE: usize = 4096;
 
 /// The index of a type in a compiled schema.
 pub type TypeId = u32;
@@ -43,11 +46,8 @@ impl<'a> Pass<'a> {
     #[inline]
     pub fn new(payload: &[u8], scratch: &'a Scratch) -> Self {
         let values = FREE_VALUES + VALUES_PER_BYTE * payload.len();
-        Self {
-            arena: &scratch.0,
-            values_left: values.into(),
-            json_bytes_left: MAX_JSON_BYTES.into(),
-        }
+        let json_bytes = MAX_JSON_BYTES.min(FREE_JSON_BYTES + JSON_BYTES_PER_BYTE * payload.len());
+        Self { arena: &scratch.0, values_left: values.into(), json_bytes_left: json_bytes.into() }
     }
 
     /// Accounts for values that are about to be read, so that no record takes long for its size.
@@ -75,6 +75,8 @@ pub(crate) enum Value<'a> {
     /// The unscaled number and the scale.
     Decimal(&'a [u8], i64),
     Time(Time),
+    /// A number that only its name in Kafka Connect makes a time.
+    ConnectsTime(Time),
     /// The text of a JSON value other than an object or an array.
     Json(&'a str),
     Nested(Nested<'a>),
@@ -146,6 +148,11 @@ pub(crate) trait Layout {
         pass: &Pass<'a>,
         visit: impl FnMut(Key<'a>, Value<'a>) -> Result<()>,
     ) -> Result<()>;
+
+    /// Whether it is a record of a decimal's scale and then its unscaled number.
+    fn is_scaled_decimal(&self, _: TypeId) -> bool {
+        false
+    }
 
     /// The value's own bytes, if those are JSON.
     fn as_json<'a>(&self, _: Nested<'a>) -> Option<&'a [u8]> {

@@ -3,7 +3,7 @@
 //! The record's framing is checked throughout, but a value is judged only if it is read.
 
 use smallvec::SmallVec;
-use tagline_batch::Field;
+use tagline_batch::{Field, is_same_in_any_case};
 
 use crate::decoder::with_layout;
 use crate::layout::{Key, Layout, Nested, Pass, Picks, Result, Scratch, TypeId, UNWANTED, Value};
@@ -53,6 +53,15 @@ impl Column {
         Self { max_name_bytes, ..self }
     }
 
+    /// How well an outermost field's name suits it, if it does: 0 for its own name, and 1 for that in another case.
+    fn distance(&self, name: &str) -> Option<u8> {
+        let own = self.path.first()?;
+        let [name_cut, own_cut] =
+            [name, own].map(|it| &it[..it.floor_char_boundary(self.max_name_bytes)]);
+        (name == own || self.ignores_case && is_same_in_any_case(name_cut, own_cut))
+            .then_some((name != own).into())
+    }
+
     /// The same field, read this way.
     #[must_use]
     pub fn read_as(self, reading: Reading) -> Self {
@@ -66,7 +75,9 @@ pub struct Projection {
     decoder: Decoder,
     ty: TypeId,
     root: Wanted,
-    names: Vec<String>,
+    /// Each column, with what it wants of its outermost field. Those of a map, or of a union's further records, are found
+    /// by these.
+    columns: Vec<(Column, Wanted)>,
 }
 
 /// What is wanted of one value, and of those within it.
@@ -85,17 +96,23 @@ impl Projection {
         let fields = with_layout!(decoder, |layout| layout.fields(ty)).unwrap_or_default().1;
         for (index, column) in columns.iter().enumerate() {
             let mut path = Vec::from_iter(column.path.iter().map(String::as_str));
-            if let Some(first) = path.first_mut().filter(|_| column.ignores_case) {
-                let folded =
-                    |it: &str| it[..it.floor_char_boundary(column.max_name_bytes)].to_lowercase();
-                let alike = fields.iter().filter(|it| folded(it.0) == folded(first));
-                *first = alike.min_by_key(|it| it.0 != *first).map_or(*first, |it| it.0);
+            if let Some(first) = path.first_mut() {
+                let alike = fields.iter().filter_map(|it| Some((column.distance(it.0)?, it.0)));
+                *first = alike.min_by_key(|it| it.0).map_or(*first, |it| it.1);
             }
-            let wanted = path.into_iter().fold(&mut root, |wanted, name| wanted.member(name));
-            wanted.columns.push((index, column.reading));
+            root.add(&path, index, column);
         }
         with_layout!(decoder, |layout| root.bind(layout, ty));
-        Self { decoder, ty, root, names: columns.iter().map(|it| it.name.clone()).collect() }
+        let columns = columns.iter().enumerate().map(|(index, column)| {
+            let mut within = Wanted::default();
+            within.add(
+                &Vec::from_iter(column.path.iter().skip(1).map(String::as_str)),
+                index,
+                column,
+            );
+            (column.clone(), within)
+        });
+        Self { decoder, ty, root, columns: columns.collect() }
     }
 
     /// Sets one of `fields` for each column: to none if the record lacks it, or if a value on its path is null.
@@ -109,22 +126,49 @@ impl Projection {
         scratch: &'a Scratch,
         fields: &mut [Option<Field<'a>>],
     ) -> Result<()> {
-        fields[..self.names.len()].fill(None);
+        fields[..self.columns.len()].fill(None);
         let pass = Pass::new(payload, scratch);
         with_layout!(self.decoder, |layout| match layout.root(self.ty, payload, &pass)? {
-            Value::Nested(root) if !root.is_array => self.root.enter(layout, root, &pass, fields),
+            Value::Nested(root) if self.root.picks.as_ref().is_some_and(|it| it.ty == root.ty) => {
+                self.root.enter(layout, root, &pass, fields)
+            }
+            Value::Nested(root) if !root.is_array => self.read_by_name(layout, root, &pass, fields),
             _ => Err(DecodeError::NoFields),
+        })
+    }
+
+    /// The last field of a column's own name counts, or else the first in another case.
+    #[inline(never)]
+    fn read_by_name<'a>(
+        &self,
+        layout: &'a impl Layout,
+        root: Nested<'a>,
+        pass: &Pass<'a>,
+        fields: &mut [Option<Field<'a>>],
+    ) -> Result<()> {
+        let mut is_met = SmallVec::<[_; 32]>::from_elem(false, self.columns.len());
+        layout.members(root, None, pass, |key, value| {
+            let Key::Name(name) = key else { return Ok(()) };
+            for (index, (column, wanted)) in self.columns.iter().enumerate() {
+                if column.distance(name).is_some_and(|it| it == 0 || !is_met[index]) {
+                    (is_met[index], fields[index]) = (true, None);
+                    wanted.take(layout, value, pass, fields)?;
+                }
+            }
+            Ok(())
         })
     }
 
     /// Appends an object with the columns that the record has, each under its name. If it fails, `out` is as it was.
     pub fn to_json(&self, payload: &[u8], out: &mut Vec<u8>) -> Result<()> {
         let scratch = Scratch::default();
-        let mut fields = SmallVec::<[_; 16]>::from_elem(None, self.names.len());
+        let mut fields = SmallVec::<[_; 16]>::from_elem(None, self.columns.len());
         self.read(payload, &scratch, &mut fields)?;
         out.push(b'{');
         let start = out.len();
-        for (name, field) in self.names.iter().zip(fields).filter_map(|it| Some((it.0, it.1?))) {
+        for (name, field) in
+            self.columns.iter().zip(fields).filter_map(|it| Some((&it.0.0.name, it.1?)))
+        {
             out.extend((out.len() > start).then_some(b','));
             render::put(name, out);
             out.push(b':');
@@ -141,6 +185,11 @@ impl Projection {
 }
 
 impl Wanted {
+    fn add(&mut self, path: &[&str], index: usize, column: &Column) {
+        let wanted = path.iter().fold(self, |wanted, name| wanted.member(name));
+        wanted.columns.push((index, column.reading.clone()));
+    }
+
     fn member(&mut self, name: &str) -> &mut Self {
         let index = self.position(name).unwrap_or_else(|| {
             self.members.push((name.into(), Self::default()));
@@ -189,18 +238,28 @@ impl Wanted {
                         self.find_afresh(itoa::Buffer::new().format(index), fields)
                     }
                 };
-                let Some(member) = member else { return Ok(()) };
-                for &(column, reading) in &member.columns {
-                    fields[column] = Some(render::field(layout, value, reading, pass)?);
-                }
-                match value {
-                    Value::Nested(nested) if !member.members.is_empty() => {
-                        member.enter(layout, nested, pass, fields)
-                    }
-                    _ => Ok(()),
-                }
+                member.map_or(Ok(()), |it| it.take(layout, value, pass, fields))
             },
         )
+    }
+
+    #[inline(always)]
+    fn take<'a>(
+        &self,
+        layout: &'a impl Layout,
+        value: Value<'a>,
+        pass: &Pass<'a>,
+        fields: &mut [Option<Field<'a>>],
+    ) -> Result<()> {
+        for (column, reading) in &self.columns {
+            fields[*column] = Some(render::field(layout, value, reading, pass)?);
+        }
+        match value {
+            Value::Nested(nested) if !self.members.is_empty() => {
+                self.enter(layout, nested, pass, fields)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Finds a member, and forgets any earlier value of it, since the last of a map's equal keys counts.

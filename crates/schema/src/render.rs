@@ -3,31 +3,17 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
-use tagline_batch::{Field, plain_text};
+use tagline_batch::{Field, Reading, plain_text};
 
 use crate::DecodeError;
 use crate::layout::{Key, Layout, Pass, Result, Time, Unit, Value, text};
-
-/// What a field is read into. It matters only for the types that JSON lacks, and holds for an array's items too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Reading {
-    /// Dates and times are ISO 8601, enums are names, and bytes are base64.
-    #[default]
-    Plain,
-    /// A date, a time or a Protobuf enum is the number that stands for it. Protobuf's times count milliseconds.
-    Number,
-    /// A date or a time is a number of milliseconds, rounded down, whatever its schema's unit.
-    Milliseconds,
-    /// Bytes are `\x` and hexadecimal digits.
-    Bytes,
-}
 
 /// The value in the form in which columns give it.
 #[inline(always)]
 pub(crate) fn field<'a>(
     layout: &'a impl Layout,
     value: Value<'a>,
-    reading: Reading,
+    reading: &Reading,
     pass: &Pass<'a>,
 ) -> Result<Field<'a>> {
     const WHOLE_LIMIT: u64 = 10_u64.pow(18);
@@ -66,7 +52,7 @@ fn plain(bytes: &[u8]) -> Option<&str> {
 fn in_arena<'a>(
     layout: &'a impl Layout,
     value: Value<'a>,
-    reading: Reading,
+    reading: &Reading,
     pass: &Pass<'a>,
 ) -> Result<&'a str> {
     let mut json = Vec::new();
@@ -77,12 +63,16 @@ fn in_arena<'a>(
 
 /// Makes a plain number or text of a value that is read as one.
 #[inline(always)]
-fn simplify(value: Value<'_>, reading: Reading) -> Result<Value<'_>> {
+fn simplify<'a>(value: Value<'a>, reading: &Reading) -> Result<Value<'a>> {
     Ok(match (value, reading) {
         (Value::Symbol(_, number), Reading::Number) => Value::Signed(number.into()),
         (Value::Symbol(name, _), _) => Value::Text(name.as_bytes()),
-        (Value::Time(time), Reading::Number) => Value::Signed(time.count),
-        (Value::Time(Time { unit, count, .. }), Reading::Milliseconds) => {
+        (Value::Time(time), Reading::Number)
+        | (Value::ConnectsTime(time), Reading::Number | Reading::Plain) => {
+            Value::Signed(time.count)
+        }
+        (Value::Time(time) | Value::ConnectsTime(time), Reading::Milliseconds) => {
+            let Time { unit, count, .. } = time;
             Value::Signed(match unit {
                 Unit::Days => count.checked_mul(86_400_000).ok_or(DecodeError::OutOfRange)?,
                 Unit::Millis => count,
@@ -98,7 +88,7 @@ fn simplify(value: Value<'_>, reading: Reading) -> Result<Value<'_>> {
 pub(crate) fn write<'a>(
     layout: &'a impl Layout,
     value: Value<'a>,
-    reading: Reading,
+    reading: &Reading,
     pass: &Pass<'a>,
     out: &mut Vec<u8>,
     limit: usize,
@@ -114,7 +104,7 @@ pub(crate) fn write<'a>(
         Value::Double(it) => put(name_of_non_finite(it), out),
         Value::Text(it) => put(text(it)?, out),
         Value::Symbol(it, _) => put(it, out),
-        Value::Bytes(it) if reading == Reading::Bytes => put(plain_text::hex(it), out),
+        Value::Bytes(it) if *reading == Reading::Bytes => put(plain_text::hex(it), out),
         Value::Bytes(it) => put(STANDARD.encode(it), out),
         Value::Uuid(it) => {
             let uuid = uuid::Uuid::from_slice(it).or(Err(DecodeError::OutOfRange))?;
@@ -125,25 +115,45 @@ pub(crate) fn write<'a>(
             out.extend_from_slice(number.ok_or(DecodeError::OutOfRange)?.as_bytes());
         }
         // A time outside the years 1 to 9999 often stands for "never", and need not spoil its record.
-        Value::Time(time) => match time.iso_8601() {
+        Value::Time(time) | Value::ConnectsTime(time) => match time.iso_8601() {
             Some(text) => put(text, out),
+            // A column of times takes any number for milliseconds.
+            None if *reading == Reading::Time && time.unit != Unit::Millis => {
+                return Err(DecodeError::OutOfRange);
+            }
             None => put(time.count, out),
         },
         Value::Json(json) => out.extend_from_slice(json.as_bytes()),
+        Value::Nested(nested)
+            if layout.is_scaled_decimal(nested.ty)
+                && *reading != Reading::Plain
+                && !reading.has_members() =>
+        {
+            let (mut unscaled, mut scale) = (&[][..], 0);
+            layout.members(nested, None, pass, |_, part| {
+                match part {
+                    Value::Signed(it) => scale = it,
+                    Value::Bytes(it) => unscaled = it,
+                    _ => return Err(DecodeError::Malformed),
+                }
+                Ok(())
+            })?;
+            write(layout, Value::Decimal(unscaled, scale), reading, pass, out, limit)?;
+        }
         Value::Nested(nested) => match layout.as_json(nested) {
             Some(json) => out.extend_from_slice(json),
             None => {
-                let (brackets, reading) =
-                    if nested.is_array { (b"[]", reading) } else { (b"{}", Reading::Plain) };
+                let brackets = if nested.is_array { b"[]" } else { b"{}" };
                 out.push(brackets[0]);
                 let start = out.len();
                 layout.members(nested, None, pass, |key, member| {
                     out.extend((out.len() > start).then_some(b','));
-                    if let Key::Name(name) = key {
-                        put(name, out);
-                        out.push(b':');
-                    }
-                    write(layout, member, reading, pass, out, limit)
+                    let Key::Name(name) = key else {
+                        return write(layout, member, reading, pass, out, limit);
+                    };
+                    put(name, out);
+                    out.push(b':');
+                    write(layout, member, reading.of_member(name), pass, out, limit)
                 })?;
                 out.push(brackets[1]);
             }

@@ -216,7 +216,7 @@ impl RunningTask {
         unpacker: &mut Unpacker,
     ) -> Result<(), TaskError> {
         self.refill(now, link, task)?;
-        SchemaFetch::deliver(&mut self.schema_fetch, task);
+        SchemaFetch::deliver(&mut self.schema_fetch, now, task);
         task.turn(now, unpacker)?;
         self.urgency.note_turn(now, task.outputs());
         if let Some(check) = self.clock_check.take_if(|it| it.is_answered()) {

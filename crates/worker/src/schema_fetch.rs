@@ -7,13 +7,16 @@ use tagline_dataflow::task::Task;
 use tagline_dataflow::{SchemaId, SchemaTexts};
 use tagline_log::{CallId, protocol};
 use tagline_metadata::protocol::{Reply, Request, decode, encode};
-use tagline_metadata::{SCHEMA_PATIENCE, SchemaAnswer, SchemaName, SchemaQuery};
+use tagline_metadata::{GIVING_UP_FORMAT, SCHEMA_PATIENCE, SchemaAnswer, SchemaName, SchemaQuery};
 
 use super::task_session::TaskSession;
 
 /// The first failures are retried at once, since one dead node must not delay a task.
 const QUICK_ATTEMPTS: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// After an answer that only an operator or another registry can change.
+const LONG_PAUSE: Duration = Duration::from_secs(1);
+const MAX_CAUSE_BYTES: usize = 600;
 
 pub(super) struct SchemaFetch {
     id: SchemaId,
@@ -25,16 +28,33 @@ pub(super) struct SchemaFetch {
     answer: Option<Result<SchemaTexts, RangeInclusive<SchemaId>>>,
     /// Why the last node could not tell.
     cause: String,
+    /// Whether the task's report is to have that.
+    is_reported: bool,
 }
 
 impl SchemaFetch {
     /// Gives the task what has come for it. Call this before its turn.
-    pub fn deliver(fetch: &mut Option<Self>, task: &mut Task) {
-        match fetch.take_if(|it| it.answer.is_some()).and_then(|it| Some((it.id, it.answer?))) {
-            Some((id, Ok(texts))) => task.schemas().learn(id, Some(&texts)),
-            Some((_, Err(absent))) => task.schemas().learn_absence(absent),
-            None => {}
+    pub fn deliver(fetch: &mut Option<Self>, now: Duration, task: &mut Task) {
+        let Some(own) = fetch else { return };
+        let learned = match own.answer.take() {
+            Some(Ok(texts)) => task.schemas().learn(own.id, Some(&texts)),
+            Some(Err(absent)) => {
+                task.schemas().learn_absence(absent);
+                Ok(())
+            }
+            None => return,
+        };
+        match learned {
+            Ok(()) => *fetch = None,
+            Err(error) => (own.cause, own.retry_at) = (error.0, now + LONG_PAUSE),
         }
+    }
+
+    /// What the task waits for and why, once that has taken several attempts.
+    pub fn obstacle(&self) -> Option<String> {
+        let Self { id, cause, .. } = self;
+        let cause = &cause[..cause.floor_char_boundary(MAX_CAUSE_BYTES)];
+        self.is_reported.then(|| format!("the schema {id}: {cause}"))
     }
 
     /// Asks for what the task wants, if that is due. Call this after its turn.
@@ -54,12 +74,15 @@ impl SchemaFetch {
             retry_at: now,
             answer: None,
             cause: "no node answers".into(),
+            is_reported: false,
         });
         if now < fetch.retry_at {
             return;
         } else if fetch.attempts == QUICK_ATTEMPTS {
             tracing::warn!(task = ?link.task, %id, cause = fetch.cause, "waiting for the schema registry to tell of a record's schema");
         }
+        fetch.is_reported = fetch.attempts >= QUICK_ATTEMPTS
+            && link.session.topology().format() >= GIVING_UP_FORMAT;
         fetch.call.take().into_iter().for_each(|call| link.cancel(call));
         let nodes = &link.session.topology().nodes;
         let turn = (link.task.index as usize + fetch.attempts) % nodes.len().max(1);
@@ -81,16 +104,21 @@ impl SchemaFetch {
         } else {
             None
         };
+        let mut pause = RETRY_PAUSE;
         self.answer = match reply {
             Some(Reply::Schema(SchemaAnswer::Found(_, texts))) => Some(Ok(texts)),
             Some(Reply::Schema(SchemaAnswer::Absent(ids))) => {
                 Some(Err(ids.unwrap_or(self.id..=self.id)))
             }
             Some(Reply::Schema(SchemaAnswer::Unknown(cause))) => (self.cause = cause, None).1,
+            Some(Reply::Schema(SchemaAnswer::Refused(cause))) => {
+                (self.cause, pause) = (cause, LONG_PAUSE);
+                None
+            }
             _ => None,
         };
         let is_quick = self.answer.is_some() || self.attempts < QUICK_ATTEMPTS;
-        self.retry_at = if is_quick { Duration::ZERO } else { now + RETRY_PAUSE };
+        self.retry_at = if is_quick { Duration::ZERO } else { now + pause };
     }
 
     /// When the task needs a turn for its sake.

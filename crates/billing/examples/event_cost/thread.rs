@@ -126,7 +126,7 @@ impl Thread {
         }
         task.turn(now, &mut self.unpacker).expect("the input is sound");
         if let Some(id) = task.schemas().wanted() {
-            task.schemas().learn(id, self.schemas.get(&id));
+            task.schemas().learn(id, self.schemas.get(&id)).expect("the schema compiles");
         }
         while let Some(marker) = self.readers[index].task.poll_marker(now) {
             (self.stamp, self.markers) = (self.stamp.plus(1), self.markers + 1);

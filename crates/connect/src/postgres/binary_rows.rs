@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde_json::json;
 use tagline_batch::{Headers, KeyFormat, Unframed};
 use tagline_metadata::{Admin, SchemaClient, SchemaLookupError};
-use tagline_schema::{BareType, Column as Wanted, Reading, RecordReader, Schemas};
+use tagline_schema::{BareType, Column as Wanted, RecordReader, Schemas};
 use tokio::time::Instant;
 
 use super::columns::{Column, Kind, MAX_NAME_BYTES};
@@ -24,6 +24,8 @@ pub struct BinaryRows {
     stream: String,
     client: SchemaClient,
     schemas: Schemas,
+    /// For the keys that may be any bytes, and so must not stop the sink for a schema that may have been lost.
+    lenient: (SchemaClient, Schemas),
     bare_type: Option<BareType>,
     /// When the catalog was asked for that, if the answer still holds.
     bare_type_at: Option<Instant>,
@@ -41,12 +43,10 @@ struct Readers {
 impl Readers {
     fn new(bare_type: Option<BareType>, columns: &[Column]) -> Self {
         let wanted = |column: &Column| {
-            let reading = match column.kind {
-                Kind::Integer | Kind::Number => Reading::Number,
-                Kind::Bytes => Reading::Bytes,
-                _ => Reading::Plain,
-            };
-            Wanted::named(&column.name).in_any_case().cut_to(MAX_NAME_BYTES).read_as(reading)
+            Wanted::named(&column.name)
+                .in_any_case()
+                .cut_to(MAX_NAME_BYTES)
+                .read_as(column.kind.reading())
         };
         let keys = columns.iter().filter(|it| it.is_key).map(wanted).collect();
         Self {
@@ -61,12 +61,14 @@ impl BinaryRows {
     pub fn new(admin: Admin, stream: String) -> Self {
         let (client, readers) = (SchemaClient::new(admin.clone()), Readers::new(None, &[]));
         let (schemas, bare_type, bare_type_at, columns) = Default::default();
-        Self { admin, stream, client, schemas, bare_type, bare_type_at, columns, readers }
+        let lenient = (client.clone().lenient(), Schemas::default());
+        Self { admin, stream, client, schemas, lenient, bare_type, bare_type_at, columns, readers }
     }
 
     /// Begins a transaction. No record of it is rejected by what was learned before it was logged.
     pub fn begin(&mut self, columns: &[Column]) {
         self.schemas.forget_absences();
+        self.lenient.1.forget_absences();
         self.bare_type_at.take_if(|it| self.bare_type.is_none() || it.elapsed() > BARE_TYPE_PERIOD);
         if self.columns != columns {
             self.columns = columns.into();
@@ -109,7 +111,7 @@ impl BinaryRows {
     }
 
     async fn decode_row(&mut self, row: &Row) -> Result<Result<Row, String>, SchemaLookupError> {
-        let Self { client, schemas, columns, readers, .. } = self;
+        let Self { client, schemas, lenient, columns, readers, .. } = self;
         let (headers, mut decoded) = (Headers::from_bytes(&row.headers), row.clone());
         decoded.is_decoded = true;
         let mut has_json_value = false;
@@ -128,8 +130,10 @@ impl BinaryRows {
         };
         let shown = columns.iter().find(|it| it.name == "_key");
         if shown.is_some_and(|it| it.kind != Kind::Bytes)
-            && let Ok(Some(json)) =
-                client.read(schemas, |it| readers.whole_keys.key_as_json(it, key, headers)).await?
+            && let Ok(Some(json)) = lenient
+                .0
+                .read(&mut lenient.1, |it| readers.whole_keys.key_as_json(it, key, headers))
+                .await?
         {
             let json = Unframed::new(&json).whole;
             let text =
@@ -137,6 +141,9 @@ impl BinaryRows {
             decoded.shown_key = Some(text.into());
         }
         let mut key_columns = columns.iter().filter(|it| it.is_key && !it.is_coordinate());
+        let is_needed = row.value.is_none() && key_columns.clone().all(|it| it.kind != Kind::Bytes);
+        let (client, schemas) =
+            if is_needed { (client, schemas) } else { (&mut lenient.0, &mut lenient.1) };
         // Any bytes may begin as a frame does, and beside JSON they need not wait for the registry.
         if let Some(first) = key_columns.next()
             && !(first.kind == Kind::Bytes && has_json_value)

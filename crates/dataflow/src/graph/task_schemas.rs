@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use tagline_schema::{SchemaId, SchemaTexts, Schemas};
+use tagline_schema::{SchemaError, SchemaId, SchemaTexts, Schemas};
 use tagline_state::Time;
 
 use super::{InputGroup, OperatorContext};
@@ -31,10 +31,13 @@ impl TaskSchemas {
     }
 
     /// Takes the registry's answer, which must have been asked for since [`TaskSchemas::wanted`] named the schema.
-    pub fn learn(&mut self, id: SchemaId, texts: Option<&SchemaTexts>) {
-        if self.wanted.take_if(|it| *it == id).is_some() {
-            self.of_feed().learn(id, texts);
+    /// If that does not compile, the task goes on waiting.
+    pub fn learn(&mut self, id: SchemaId, texts: Option<&SchemaTexts>) -> Result<(), SchemaError> {
+        if self.wanted == Some(id) {
+            self.of_feed().learn(id, texts)?;
+            self.wanted = None;
         }
+        Ok(())
     }
 
     /// The same for the answer that no id in this range has a schema.

@@ -30,7 +30,7 @@ pub(super) fn answer(
 
 pub(super) fn tell_of_schema(registry: &BTreeMap<SchemaId, SchemaTexts>, task: &mut Task) {
     if let Some(id) = task.schemas().wanted() {
-        task.schemas().learn(id, registry.get(&id));
+        task.schemas().learn(id, registry.get(&id)).expect("a task would wait for good");
     }
 }
 

@@ -78,6 +78,9 @@ fn warning(job: &JobStatus, worst: &TaskStatus) -> String {
     let cause = match (worst.worker, &worst.report.error) {
         (None, _) => "It has no worker".into(),
         (Some(_), Some(_)) => format!("It keeps failing; `tagline job show {name}` has the error"),
+        (Some(_), None) if let Some(schema) = &worst.report.awaited_schema => {
+            format!("It waits for {schema}")
+        }
         (Some(worker), None) if worst.report.hang.is_some_and(|hang| hang.is_culprit) => format!(
             "The job's code does not return, on worker {worker}. It is tried again ever less \
              often; to end that, mend the code and upgrade the job"

@@ -46,11 +46,10 @@ pub async fn charge(State(budget): State<Budget>, response: Response) -> Respons
     let Ok(bytes) = to_bytes(body, BYTES_EACH).await else {
         return RegistryError::list_too_long().into_response();
     };
-    let pool = match bytes.len() {
-        ..=FREE_BYTES => return Response::from_parts(head, bytes.into()),
-        ..=SCHEMA_BYTES => budget.schemas,
-        _ => budget.lists,
-    };
+    if bytes.len() <= FREE_BYTES {
+        return Response::from_parts(head, bytes.into());
+    }
+    let pool = if bytes.len() <= SCHEMA_BYTES { budget.schemas } else { budget.lists };
     let Ok(charge) = pool.try_acquire_many_owned(bytes.len() as u32) else {
         let reason = "this node holds too many answers that their clients have not read";
         return RegistryError::Unavailable(reason.into()).into_response();

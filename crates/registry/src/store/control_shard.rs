@@ -53,6 +53,14 @@ impl ControlShard {
         Ok(catalog.map_err(|_| Failure::Unknown)?.followed_registry.clone())
     }
 
+    /// Fails unless the node knows that the cluster has this format.
+    pub fn check_has(&self, format: u32) -> Result<()> {
+        match self.catalog.borrow().format() >= format {
+            true => Ok(()),
+            false => Err(RegistryError::Unavailable(Rejection::NeedsFormat(format).to_string())),
+        }
+    }
+
     /// Fails if the node knows that the cluster follows another registry.
     pub fn check_is_own(&self) -> Result<()> {
         self.catalog.borrow().followed_registry.as_ref().map_or(Ok(()), |it| {

@@ -102,8 +102,13 @@ impl<L: Log> Store<L> {
 
     /// Contents with every change that was saved before the call.
     pub async fn confirmed(&self) -> Result<Contents> {
+        self.confirmed_with_clock().await.map(|it| it.0)
+    }
+
+    /// The same, with the time at which they were confirmed.
+    pub async fn confirmed_with_clock(&self) -> Result<(Contents, IdClock)> {
         let caught_up = timeout(READ_PATIENCE, self.catch_up()).await;
-        Ok(caught_up.map_err(|_| Failure::Unknown)??.0)
+        caught_up.map_err(|_| Failure::Unknown)?.map(|(contents, end)| (contents, end.clock))
     }
 
     async fn catch_up(&self) -> Result<(Contents, End)> {

@@ -2,6 +2,7 @@
 //!
 //! So tasks never speak HTTP, and a schema that has been read once needs the other registry no more.
 
+mod comparison;
 mod http;
 
 use std::collections::btree_map::Entry;
@@ -12,21 +13,25 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
-use tagline_metadata::{FollowedRegistry, SchemaName};
+use serde::de::IgnoredAny;
+use tagline_metadata::FollowedRegistry;
 use tagline_schema::{Format, SchemaId, SchemaTexts};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use self::http::Said;
 pub use self::http::Upstream;
-use crate::contents::{Change, Contents, Digest, MAX_REFERENCES, Reference, Schema, type_name};
+use crate::contents::{Change, Contents, MAX_REFERENCES, Reference, Schema, type_name};
 use crate::error::RegistryError;
+use crate::ids::MAX_ID;
 use crate::rights::Caller;
 use crate::store::{ControlShard, Store};
 
-/// One of a registry's servers may not know yet of a schema that another has just registered. So it is believed that
-/// there is none only this long after it first said so, or after the record with that id was logged.
+/// One of a registry's servers may not know yet of a schema that another has just registered. So a denial is not even
+/// reported until this long after the first, or after the record with that id was logged.
 const SETTLING_TIME: Duration = Duration::from_secs(2);
+/// Behind one URL, each request may reach another server. So this many must show a higher id, and deny the one in doubt.
+const WITNESS_ROUNDS: usize = 3;
 /// No new schema's id is further than this above the highest that has been copied. Damaged records' ids mostly are.
 const PLAUSIBLE_LEAD: u32 = 10_000_000;
 const MAX_REMEMBERED_ABSENCES: usize = 10_000;
@@ -67,6 +72,27 @@ struct Numbered {
     id: u32,
 }
 
+/// Which schema is to be copied.
+#[derive(Clone, Copy)]
+pub enum Wanted<'a> {
+    Id(SchemaId),
+    /// Of this subject.
+    Latest(&'a str),
+}
+
+/// What the followed registry has.
+pub enum Outcome<T> {
+    Found(T),
+    /// It has given out no such schema.
+    Absent,
+    /// It has none to give now, for this reason, but a producer may have got one from it.
+    Doubtful(&'static str),
+}
+
+const BEHIND: &str =
+    "the followed registry denies it, but may be behind the server that gave it out";
+const INCOMPLETE: &str = "the followed registry lacks a schema that it refers to";
+
 /// A node's dealings with the followed registry.
 pub struct Follower {
     upstream: Upstream,
@@ -89,16 +115,20 @@ impl Follower {
     pub async fn copy(
         &self,
         store: &Store<ControlShard>,
-        name: &SchemaName,
+        name: Wanted<'_>,
         logged_ms: Option<u64>,
-    ) -> anyhow::Result<Option<u32>> {
+    ) -> anyhow::Result<Outcome<u32>> {
         let _turn = self.turns.acquire().await?;
         let found = self.fetch_surely(&store.copy(), name, logged_ms).await?;
-        let Some(Found { mut root, ids, mut referenced }) = found else { return Ok(None) };
+        let Found { mut root, ids, referenced } = match found {
+            Outcome::Found(found) => found,
+            Outcome::Absent => return Ok(Outcome::Absent),
+            Outcome::Doubtful(why) => return Ok(Outcome::Doubtful(why)),
+        };
         let id = match name {
-            SchemaName::Id(SchemaId::Id(id)) => *id,
-            SchemaName::Id(SchemaId::Guid(guid)) => {
-                let guid = root.guid.insert(uuid::Uuid::from_bytes(*guid).to_string());
+            Wanted::Id(SchemaId::Id(id)) => id,
+            Wanted::Id(SchemaId::Guid(guid)) => {
+                let guid = root.guid.insert(uuid::Uuid::from_bytes(guid).to_string());
                 let path = format!("/schemas/guids/{guid}/ids");
                 match root.id {
                     Some(id) => id,
@@ -108,25 +138,21 @@ impl Follower {
                     }
                 }
             }
-            SchemaName::Latest(_) | SchemaName::Offered(..) => {
-                root.id.context("the followed registry gives a version no id")?
-            }
+            Wanted::Latest(_) => root.id.context("the followed registry gives a version no id")?,
         };
         let mut subjects =
             match self.upstream.get::<Vec<Use>>(&format!("/schemas/ids/{id}/versions")).await? {
                 Said::Found(uses) => BTreeSet::from_iter(uses.into_iter().map(|it| it.subject)),
                 Said::Absent | Said::NoPath => BTreeSet::new(),
             };
-        if let SchemaName::Latest(subject) = name {
-            subjects.insert(subject.clone());
+        if let Wanted::Latest(subject) = name {
+            subjects.insert(subject.into());
         }
-        referenced.insert(id, root);
-        let schemas = referenced.into_iter().map(|(id, it)| Ok((id, it.into_schema(id, &ids)?)));
-        let schemas = schemas.collect::<anyhow::Result<_>>()?;
+        let schemas = Found { root, ids, referenced }.into_schemas(id)?;
         let decide =
             move |contents: &Contents, _| Ok(((), changes(contents, &schemas, id, &subjects)));
         store.change(&Caller(None), decide).await?;
-        Ok(Some(id))
+        Ok(Outcome::Found(id))
     }
 
     /// Registers the schema of a job's output there, since that is where its consumers look.
@@ -142,62 +168,80 @@ impl Follower {
             Ok(registered) => registered.id,
             Err(refusal) => return Ok(Err(RegistryError::NotPermitted(refusal))),
         };
-        let copied = self.copy(store, &SchemaName::Id(SchemaId::Id(id)), None).await?;
-        copied
-            .map(Ok)
-            .context("the followed registry denies the schema that it has just registered")
+        match self.copy(store, Wanted::Id(SchemaId::Id(id)), None).await? {
+            Outcome::Found(id) => Ok(Ok(id)),
+            _ => bail!("the followed registry denies the schema that it has just registered"),
+        }
     }
 
     /// A copy is for good, so a schema of which a reference is missing counts as missing itself.
     async fn fetch_surely(
         &self,
         contents: &Contents,
-        name: &SchemaName,
+        name: Wanted<'_>,
         logged_ms: Option<u64>,
-    ) -> anyhow::Result<Option<Found>> {
+    ) -> anyhow::Result<Outcome<Found>> {
         let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         let age =
             logged_ms.map_or(Duration::ZERO, |it| now.saturating_sub(Duration::from_millis(it)));
         let settled_by_age = Instant::now() + SETTLING_TIME.saturating_sub(age);
-        let highest = contents.schemas.keys().next_back().copied().unwrap_or(u32::MAX);
-        let (path, mut doubtful) = match *name {
-            SchemaName::Id(SchemaId::Id(id)) if i32::try_from(id).is_err() => return Ok(None),
-            SchemaName::Id(it @ SchemaId::Id(id)) => (
-                format!("/schemas/ids/{id}"),
-                (id <= highest.saturating_add(PLAUSIBLE_LEAD)).then_some(it),
-            ),
-            SchemaName::Id(guid) => (format!("/schemas/guids/{guid}"), Some(guid)),
-            SchemaName::Latest(ref subject) | SchemaName::Offered(ref subject, _) => {
-                (version_path(subject, -1), None)
-            }
+        let highest = contents.schemas.keys().next_back().copied();
+        let is_near = |id: u32, highest: u32| id <= highest.saturating_add(PLAUSIBLE_LEAD);
+        let (path, is_plausible) = match name {
+            Wanted::Id(SchemaId::Id(id)) if id > MAX_ID => return Ok(Outcome::Absent),
+            Wanted::Id(SchemaId::Id(id)) => (id_path(id), is_near(id, highest.unwrap_or(MAX_ID))),
+            Wanted::Id(guid) => (format!("/schemas/guids/{guid}"), true),
+            Wanted::Latest(subject) => (version_path(subject, -1), true),
         };
+        let mut witnessed = 0;
         loop {
             let asked = Instant::now();
             // A damaged record must not have to wait for a server that is down.
-            let said = match (name, doubtful) {
-                (SchemaName::Id(_), None) => self.upstream.get(&path).await?,
-                _ => self.upstream.search(&path).await?,
+            let said = match is_plausible {
+                true => self.upstream.search(&path).await?,
+                false => self.upstream.get(&path).await?,
             };
-            match said {
-                Said::Found(root) => {
-                    if let found @ Some(_) = self.with_references(root).await? {
-                        return Ok(found);
-                    } else if let SchemaName::Id(id) = *name {
-                        doubtful = Some(id);
-                    }
-                }
-                Said::Absent => {}
+            let doubt = match said {
+                Said::Found(root) => match self.with_references(root).await? {
+                    Some(found) => return Ok(Outcome::Found(found)),
+                    None => INCOMPLETE,
+                },
+                Said::Absent if is_plausible => BEHIND,
+                Said::Absent => return Ok(Outcome::Absent),
                 // A registry that is older than guids has given out none.
-                Said::NoPath if matches!(name, SchemaName::Id(SchemaId::Guid(_))) => {
-                    return self.upstream.check().await.map(|()| None);
+                Said::NoPath if matches!(name, Wanted::Id(SchemaId::Guid(_))) => {
+                    return self.upstream.check().await.map(|()| Outcome::Absent);
                 }
                 Said::NoPath => bail!("the followed registry does not know the path {path}"),
-            }
-            match doubtful.map(|id| settled_by_age.min(self.first_absence(id) + SETTLING_TIME)) {
-                Some(settled) if asked < settled => sleep_until(settled).await,
-                _ => return Ok(None),
+            };
+            let Wanted::Id(id) = name else { return Ok(Outcome::Absent) };
+            let settled = settled_by_age.min(self.first_absence(id) + SETTLING_TIME);
+            match id {
+                _ if asked < settled => sleep_until(settled).await,
+                SchemaId::Id(id) if doubt == BEHIND => {
+                    if witnessed == WITNESS_ROUNDS || !is_near(id, highest.unwrap_or(0)) {
+                        return Ok(Outcome::Absent);
+                    } else if !self.is_past(contents, id).await? {
+                        return Ok(Outcome::Doubtful(doubt));
+                    }
+                    witnessed += 1;
+                }
+                _ => return Ok(Outcome::Doubtful(doubt)),
             }
         }
+    }
+
+    /// Whether a server shows a higher id. Registries give theirs out in order, so it then knows of this one, if any does.
+    async fn is_past(&self, contents: &Contents, id: u32) -> anyhow::Result<bool> {
+        let higher = contents.schemas.range(id + 1..).rev();
+        let copied =
+            higher.filter(|it| it.1.digest == Schema::digest_of_copy(*it.0)).map(|it| *it.0);
+        for witness in copied.take(1).chain([id + 1]) {
+            if let Said::Found(IgnoredAny) = self.upstream.search(&id_path(witness)).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn first_absence(&self, id: SchemaId) -> Instant {
@@ -216,7 +260,7 @@ impl Follower {
     }
 
     /// Gives none if a reference leads nowhere. One that is past the limit is left out. The schema then does not
-    /// compile, and its records are rejected with that cause.
+    /// compile, and its readers wait with that cause.
     async fn with_references(&self, root: Fetched) -> anyhow::Result<Option<Found>> {
         let mut pending = root.references.clone().unwrap_or_default();
         let (mut ids, mut referenced) = (BTreeMap::new(), BTreeMap::new());
@@ -239,6 +283,17 @@ impl Follower {
     }
 }
 
+impl Found {
+    /// `id` is that of the root.
+    fn into_schemas(mut self, id: u32) -> anyhow::Result<BTreeMap<u32, Schema>> {
+        self.referenced.insert(id, self.root);
+        self.referenced
+            .into_iter()
+            .map(|(id, it)| Ok((id, it.into_schema(id, &self.ids)?)))
+            .collect()
+    }
+}
+
 impl FetchedReference {
     fn path(&self) -> String {
         version_path(&self.subject, self.version)
@@ -258,12 +313,15 @@ impl Fetched {
             Some("JSON") => Format::Json,
             Some(other) => bail!("the followed registry's schema {id} is of the type {other}"),
         };
-        // It need not parse, so it has no canonical form, and equals no other.
-        let digest: Digest = u128::from(id).to_be_bytes();
+        let digest = Schema::digest_of_copy(id);
         let guid = self.guid.and_then(|it| uuid::Uuid::try_parse(&it).ok());
         let guid = guid.map_or(digest, uuid::Uuid::into_bytes);
         Ok(Schema { format, text: self.schema, references, digest, guid })
     }
+}
+
+fn id_path(id: u32) -> String {
+    format!("/schemas/ids/{id}")
 }
 
 fn version_path(subject: &str, version: i32) -> String {

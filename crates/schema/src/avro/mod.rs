@@ -17,6 +17,8 @@ pub use crate::layout::TypeId;
 pub struct Avro {
     types: Vec<Type>,
     root: TypeId,
+    /// Debezium's `VariableScaleDecimal`, if the schema has that record.
+    scaled_decimal: Option<TypeId>,
     /// These three say nothing about a record's bytes.
     names: HashMap<TypeId, Named>,
     field_notes: HashMap<(TypeId, usize), FieldNotes>,

@@ -8,14 +8,13 @@ use std::collections::{HashMap, HashSet};
 use serde_json::Value;
 use serde_json::value::to_raw_value;
 use tagline_batch::time::{self, TimeKind, Unit};
+use tagline_batch::{CONNECTS_DECIMAL, SCALED_DECIMAL};
 
 use super::{Avro, Content, Count, FieldNotes, Named, TimeType, Type, TypeId};
 use crate::limits::{NameBudget, quoted};
 use crate::{SchemaError, Source};
 
 type Result<T> = std::result::Result<T, SchemaError>;
-
-const CONNECTS_DECIMAL: &str = "org.apache.kafka.connect.data.Decimal";
 
 #[derive(Default)]
 struct Parser {
@@ -166,6 +165,9 @@ impl Parser {
             _ => self.fields(place, schema, namespace)?,
         };
         give_meaning(&mut ty, schema);
+        if full_name == SCALED_DECIMAL {
+            self.avro.scaled_decimal = Some(place);
+        }
         self.avro.types[place as usize] = ty;
         let aliases = strings(&schema["aliases"]).map(|it| self.full_name(it, namespace));
         let (aliases, has_default) =

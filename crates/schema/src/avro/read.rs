@@ -20,8 +20,13 @@ impl Layout for Avro {
         if let Type::Record(_) = self.types[ty as usize] {
             return Ok(Value::Nested(Nested { ty, bytes: input, is_array: false, depth: 1 }));
         }
-        let value = self.take(ty, &mut input, 0, pass)?;
-        ended(input).map(|()| value)
+        let whole = input;
+        let value = self.take(ty, &mut input, 0, pass).and_then(|it| ended(input).map(|()| it));
+        match self.types[ty as usize] {
+            // Confluent's serializers write these without their length, and others with it.
+            Type::Bytes(None, Content::Opaque) => value.or(Ok(Value::Bytes(whole))),
+            _ => value,
+        }
     }
 
     fn fields(&self, ty: TypeId) -> Option<(TypeId, Vec<(&str, TypeId)>)> {
@@ -30,6 +35,10 @@ impl Layout for Avro {
             Type::Union(branches) => branches.iter().find_map(|&it| self.fields(it)),
             _ => None,
         }
+    }
+
+    fn is_scaled_decimal(&self, ty: TypeId) -> bool {
+        self.scaled_decimal == Some(ty)
     }
 
     #[inline(always)]
@@ -114,13 +123,14 @@ impl Avro {
                 Value::Signed(varint::take_i32(input).ok_or(DecodeError::Malformed)?.into())
             }
             Type::Long => Value::Signed(take_long(input)?),
-            Type::Time(TimeType { count, kind, unit, .. }) => {
+            Type::Time(TimeType { count, kind, unit, is_connects }) => {
                 let count = match count {
                     Count::Int | Count::Long => take_long(input)?,
                     Count::Double => whole_count(f64::from_le_bytes(take_array(input)?))
                         .ok_or(DecodeError::OutOfRange)?,
                 };
-                Value::Time(Time { kind, unit, count, nanos: 0 })
+                let time = Time { kind, unit, count, nanos: 0 };
+                if is_connects { Value::ConnectsTime(time) } else { Value::Time(time) }
             }
             Type::Float => Value::Float(f32::from_le_bytes(take_array(input)?)),
             Type::Double => Value::Double(f64::from_le_bytes(take_array(input)?)),

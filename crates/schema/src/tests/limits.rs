@@ -67,8 +67,8 @@ fn json_has_a_limit_of_size_and_a_failure_writes_nothing() {
 fn the_fields_of_one_record_share_that_limit() {
     let item = json!({"type": "record", "name": "I", "fields": [{"name": "n".repeat(100_000), "type": "null"}]});
     let decoder = avro_field(json!({"type": "array", "items": item}));
-    // Five hundred items make 50 MB.
-    let (payload, column) = ([0xe8, 0x07, 0], Column::named("x"));
+    // Thirty items make 3 MB, which is near the limit for two bytes.
+    let (payload, column) = ([60, 0], Column::named("x"));
     let read = |columns: &[Column]| {
         let projection = decoder.project(&MessagePath::default(), columns).unwrap();
         projection.to_json(&payload, &mut Vec::new())

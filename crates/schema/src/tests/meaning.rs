@@ -154,3 +154,49 @@ fn a_frame_names_the_schema_and_the_message_before_the_value_or_in_a_header() {
     let nested = Some(MessagePath::new(&[1, 0]));
     assert_eq!(named, [nested.clone(), nested, Some(MessagePath::default()), None]);
 }
+
+#[test]
+fn every_record_of_a_union_and_every_map_fills_columns_in_another_case() {
+    let record = |name: &str| json!({"type": "record", "name": name, "fields": [{"name": format!("{name}Cents"), "type": "long"}]});
+    let union = json!([record("paid"), record("refunded"), {"type": "map", "values": "long"}]);
+    let decoder = compile(Format::Avro, &union.to_string());
+    let columns = ["paidcents", "refundedcents"].map(|it| Column::named(it).in_any_case());
+    let read = |payload: &[u8]| projected(&decoder, &columns, payload).unwrap();
+    assert_eq!(read(&[0, 10]), json!({"paidcents": 5}));
+    assert_eq!(read(&[2, 4]), json!({"refundedcents": 2}));
+    assert_eq!(read(b"\x04\x04\x12paidcents\x02\x12PaidCents\x04\0"), json!({"paidcents": 1}));
+}
+
+#[test]
+fn what_connect_names_in_avro_reads_as_it_does_in_its_envelope() {
+    let field = |ty: &Value| {
+        compile(
+            Format::Avro,
+            &json!({"type": "record", "name": "R", "fields": [{"name": "x", "type": ty}]})
+                .to_string(),
+        )
+    };
+    for name in ["Date", "Time", "MicroTime", "MicroDuration", "Timestamp", "NanoTimestamp"] {
+        let name = format!("io.debezium.time.{name}");
+        let decoder = field(&json!({"type": "long", "connect.name": name}));
+        let envelope =
+            json!({"schema": {"type": "int64", "name": name}, "payload": 20_822}).to_string();
+        for reading in [Reading::Plain, Reading::Text, Reading::Time, Reading::Number] {
+            let plain =
+                tagline_batch::decode_logical_types(envelope.as_bytes(), |_| reading.clone());
+            let plain = plain.unwrap().unwrap_or(envelope.clone());
+            let expected = tagline_batch::Unframed::new(plain.as_bytes()).json();
+            assert_eq!(read_as(&decoder, &long(20_822), reading).as_bytes(), expected, "{name}");
+        }
+    }
+    let parts = json!([{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]);
+    let decimal =
+        field(&json!({"type": "record", "name": tagline_batch::SCALED_DECIMAL, "fields": parts}));
+    assert_eq!(read_as(&decimal, &[4, 4, 0x04, 0xe2], Reading::Number), "12.50");
+
+    let dates = field(&json!({"type": "map", "values": {"type": "int", "logicalType": "date"}}));
+    let payload = |day| [&[2, 2, b'k'][..], &long(day), &[0]].concat();
+    assert_eq!(read_as(&dates, &payload(7), Reading::Values(Reading::Number.into())), r#"{"k":7}"#);
+    let times = [Column::at("x").read_as(Reading::Values(Reading::Time.into()))];
+    assert_eq!(projected(&dates, &times, &payload(-719_164)), Err(DecodeError::OutOfRange));
+}

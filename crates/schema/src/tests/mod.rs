@@ -6,6 +6,7 @@ mod limits;
 mod meaning;
 mod parsing;
 mod protobuf;
+mod reader;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;

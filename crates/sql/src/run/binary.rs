@@ -31,21 +31,30 @@ pub(super) fn is_read(job: &mut Job, version: Option<Version>) -> bool {
 
 /// The fields that the query needs.
 pub(super) fn columns(table: &Table) -> Vec<Column> {
+    let fields = table.columns.iter().filter(|it| it.1 == Origin::Field).map(|it| &it.0);
     if table.is_debezium {
-        return READ_FIELDS.map(Column::named).into();
+        let row = Reading::Fields(fields.map(|it| (it.name.clone(), reading(it.ty))).collect());
+        return READ_FIELDS.map(|it| Column::named(it).read_as(row.clone())).into();
     }
-    let telling = TELLING_FIELDS.into_iter().filter(|_| !table.describes_change_events());
-    let fields = table.columns.iter().filter(|it| it.1 == Origin::Field).map(|(field, _)| {
-        let reading = if is_numeric(field.ty) { Reading::Number } else { Reading::Plain };
-        Column::named(&field.name).in_any_case().read_as(reading)
-    });
-    fields.chain(telling.map(Column::named)).collect()
+    let column = |it: &Field| Column::named(&it.name).in_any_case().read_as(reading(it.ty));
+    let is_wanted =
+        |name: &&str| !table.describes_change_events() && fields.clone().all(|it| it.name != *name);
+    let telling = TELLING_FIELDS.into_iter().filter(is_wanted).map(Column::named);
+    fields.clone().map(column).chain(telling).collect()
 }
 
-/// Whether it is a number, or an array of those.
-fn is_numeric(ty: Type) -> bool {
-    ty.is_number()
-        || matches!(ty.nested().as_deref(), Some(&Nested::Array(item)) if is_numeric(item))
+/// How a column takes the values that only a schema explains.
+pub(super) fn reading(ty: Type) -> Reading {
+    match ty.nested().as_deref() {
+        Some(&Nested::Array(item)) => reading(item),
+        Some(&Nested::Map(_, value)) => Reading::Values(reading(value).into()),
+        Some(Nested::Row(fields)) => {
+            Reading::Fields(fields.iter().map(|(name, ty)| (name.clone(), reading(*ty))).collect())
+        }
+        None if ty.is_number() => Reading::Number,
+        None if ty == Type::Text => Reading::Text,
+        None => Reading::Time,
+    }
 }
 
 /// How a result's values and keys are written.

@@ -3,7 +3,7 @@
 //! The usual record is read in one quick pass, or from the columns in which the log has stored it. At anything
 //! unusual those give up, and the full parser decides.
 
-use tagline_batch::{Destination, KeyFormat, KeyValue, Unframed, decode_logical_types, read_key};
+use tagline_batch::{KeyFormat, KeyValue, Reading, Unframed, decode_logical_types, read_key};
 use tagline_stream::{FlatObject, JsonField, Message, Time};
 
 use super::conversion::{ByEra, Era, Switch};
@@ -195,7 +195,7 @@ impl RowReader {
             return Ok(None);
         }
         let Table { columns, primary_key, .. } = &self.table;
-        let destination = |name: Option<&str>| {
+        let reading = |name: Option<&str>| {
             let column = match name {
                 Some(name) => columns
                     .iter()
@@ -204,12 +204,11 @@ impl RowReader {
                 None => primary_key.first().map(|&at| &columns[at]),
             };
             match column {
-                Some((field, Origin::Field)) if field.ty.is_number() => Destination::Number,
-                Some((_, Origin::Field)) => Destination::Other,
-                _ => Destination::Verbatim,
+                Some((field, Origin::Field)) => super::binary::reading(field.ty),
+                _ => Reading::Plain,
             }
         };
-        decode_logical_types(whole, destination).map_err(|it| it.to_string())
+        decode_logical_types(whole, reading).map_err(|it| it.to_string())
     }
 
     /// The record's JSON with what looks like Connect's envelope, if that is what the table describes.

@@ -1,11 +1,15 @@
-//! The setting by which a cluster follows another schema registry.
+//! The settings by which a cluster follows another schema registry, and gives up waiting for schemas.
 
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use percent_encoding::percent_decode_str;
-use tagline_metadata::{Admin, ConnectorSecret, Edit, FollowedRegistry};
+use tagline_metadata::{
+    Admin, ConnectorSecret, Edit, FollowedRegistry, GIVING_UP_FORMAT, Rejection, SchemaClient,
+};
 use tagline_registry::Upstream;
+use tagline_stream::schema::SchemaId;
 
 const PASSWORD_VARIABLE: &str = "TAGLINE_REGISTRY_PASSWORD";
 
@@ -21,11 +25,20 @@ pub struct RegistryArgs {
     /// Go ahead although this machine cannot reach it
     #[arg(long, requires = "schema_registry")]
     skip_registry_check: bool,
+    /// Reject the records of a schema that is lost or unusable, instead of waiting for it. Give an id, ids as FIRST-LAST,
+    /// a guid, or "guids" for all of those
+    #[arg(long, value_name = "ID", value_parser = parse_ids)]
+    give_up_schema: Option<RangeInclusive<SchemaId>>,
 }
 
 impl RegistryArgs {
     /// Makes the change, if there is one, and gives a version of the catalog that has it.
     pub async fn apply(&self, admin: &Admin) -> anyhow::Result<Option<u64>> {
+        if let Some(ids) = &self.give_up_schema {
+            let format = admin.confirmed_catalog().await?.format();
+            ensure!(format >= GIVING_UP_FORMAT, Rejection::NeedsFormat(GIVING_UP_FORMAT));
+            SchemaClient::new(admin.clone()).give_up(ids.clone()).await?;
+        }
         let Some(urls) = &self.schema_registry else { return Ok(None) };
         let mut followed = None;
         if urls != "none" {
@@ -39,10 +52,33 @@ impl RegistryArgs {
             if !self.skip_registry_check {
                 upstream.check().await.context("nothing was changed; if only the nodes can reach it, add --skip-registry-check")?;
             }
+            check_ids(admin, &settings).await.context("nothing was changed")?;
             followed = Some(settings);
         }
         Ok(Some(admin.edit(Edit::FollowRegistry(followed)).await?))
     }
+}
+
+/// A record is read by the schema that the cluster has under its id, whichever registry has given its producer that id.
+async fn check_ids(admin: &Admin, new: &FollowedRegistry) -> anyhow::Result<()> {
+    let catalog = admin.confirmed_catalog().await?;
+    match &catalog.followed_registry {
+        Some(old) if new.urls.iter().all(|it| old.urls.contains(it)) => Ok(()),
+        _ if catalog.format() >= GIVING_UP_FORMAT => {
+            Ok(SchemaClient::new(admin.clone()).compare_with(new).await?)
+        }
+        Some(_) => Err(Rejection::NeedsFormat(GIVING_UP_FORMAT).into()),
+        None => Ok(()),
+    }
+}
+
+fn parse_ids(text: &str) -> Result<RangeInclusive<SchemaId>, &'static str> {
+    let range = |(first, last): (&str, &str)| {
+        Some(SchemaId::Id(first.parse().ok()?)..=SchemaId::Id(last.parse().ok()?))
+    };
+    let ids = text.parse().ok().map(|it| it..=it).or_else(|| text.split_once('-').and_then(range));
+    let ids = ids.filter(|it| !it.is_empty()).or((text == "guids").then_some(SchemaId::GUIDS));
+    ids.ok_or("give an id, FIRST-LAST, a guid, or \"guids\"")
 }
 
 /// No error quotes the text, which may have a password.

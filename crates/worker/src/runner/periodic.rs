@@ -37,6 +37,10 @@ impl Runner {
             task.spill();
             self.report.memory_bytes = task.memory_bytes();
         }
+        self.report.awaited_schema = match &self.state {
+            State::Running(live, _) => live.schema_fetch.as_ref().and_then(|it| it.obstacle()),
+            _ => None,
+        };
         let (State::Running(_, since), Some(task)) = (&self.state, &mut self.task) else { return };
         if now >= *since + RECOVERED_AFTER {
             (self.backoff, self.report.error, self.has_met_gap) = (FIRST_BACKOFF, None, false);

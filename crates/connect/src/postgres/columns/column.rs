@@ -1,5 +1,7 @@
 //! What decides how a record's field or key is written to a column.
 
+use tagline_batch::Reading;
+
 /// Postgres has no arrays of more dimensions.
 const MAX_DIMENSIONS: u32 = 6;
 /// Postgres cuts every name to this length.
@@ -70,6 +72,19 @@ impl Rules {
 impl Kind {
     /// The type `name`.
     pub const NAME: Self = Self::Truncating(MAX_NAME_BYTES);
+
+    /// How it takes the values that only a schema explains.
+    pub fn reading(self) -> Reading {
+        match self {
+            Self::Json => Reading::Plain,
+            Self::Integer | Self::Number => Reading::Number,
+            Self::Bytes => Reading::Bytes,
+            Self::Timestamptz | Self::Timestamp | Self::Date | Self::Time => Reading::Time,
+            Self::Varchar(_) | Self::Truncating(_) | Self::EscapedText | Self::Other => {
+                Reading::Text
+            }
+        }
+    }
 }
 
 /// As much of a name as Postgres keeps.

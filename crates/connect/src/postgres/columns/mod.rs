@@ -10,7 +10,7 @@ use serde::Deserializer;
 use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
 use tagline_batch::plain_text::hex;
 use tagline_batch::{
-    Destination, KeyError, KeyFormat, KeyValue, Unframed, decode_logical_types, read_key,
+    KeyError, KeyFormat, KeyValue, Reading, Unframed, decode_logical_types, read_key,
 };
 
 pub use column::{Column, Kind, MAX_NAME_BYTES, Rules, as_identifier};
@@ -142,17 +142,14 @@ fn payload<'a, 'c>(
     let wants_envelope =
         || columns.clone().any(|it| it.is_called("schema") || it.is_called("payload"));
     let Some(payload) = payload.filter(|_| !wants_envelope()) else { return Ok(whole.into()) };
-    let destination = |name: Option<&str>| {
+    let reading = |name: Option<&str>| {
         let named = columns.clone().filter(|it| name.is_none_or(|name| it.is_called(name)));
         let column = named.min_by_key(|it| Some(it.name.as_str()) != name);
-        match column.filter(|it| !it.is_coordinate() && !it.is_old_key()).map(|it| it.kind) {
-            None | Some(Kind::Json) => Destination::Verbatim,
-            Some(Kind::Integer | Kind::Number) => Destination::Number,
-            Some(Kind::Bytes) => Destination::Bytes,
-            Some(_) => Destination::Other,
-        }
+        column
+            .filter(|it| !it.is_coordinate() && !it.is_old_key())
+            .map_or(Reading::Plain, |it| it.kind.reading())
     };
-    let plain = decode_logical_types(whole, destination).map_err(|it| Misfit(it.to_string()))?;
+    let plain = decode_logical_types(whole, reading).map_err(|it| Misfit(it.to_string()))?;
     Ok(plain.map_or(payload.into(), |it| Unframed::new(it.as_bytes()).json().to_vec().into()))
 }
 
