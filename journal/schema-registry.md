@@ -64,6 +64,8 @@ The type of bare Protobuf is a stream's setting, but a job copies it into its pa
 
 ### An id that a restore has lost
 
+This was the first decision. Tasks [now wait](bugs/restore-that-loses-a-schema-loses-later-clicks.md), since an operator can see the wait and end it.
+
 A producer that runs on after a restore may use an id that the backup lacks, and jobs reject those records. Waiting instead was considered, since the lost ids are known to lie between the last that the backup has and the restore's floor.
 It was not built. Nothing brings such a schema back by itself, because a restarted producer gets a new id. So the wait would stop the whole partition, with every other producer's clicks, until an operator imported the schema,
 and for good if nobody has it any more or a damaged record falls in that range of a million ids. A reject costs only those records, pages at once, and can be undone: the id is never given to another schema, so it can be imported, and the records sent again.
@@ -107,11 +109,11 @@ The first plan had the controller copy all of the other registry's schemas in th
 It also copies only the schemas that are read, out of what may be a company's whole registry. The price is that a schema which is first met during an outage waits for its end.
 
 Versions are not copied, since a part of them would give wrong answers to `latest`. So the cluster's own API is closed while it follows.
-A plain 404 is taken for an outage, because a proxy gives one while its backend is being replaced. A server that lags behind its peers can truly deny a new id, which is why a denial must last two seconds. That figure is a guess.
+A plain 404 is taken for an outage, because a proxy gives one while its backend is being replaced. A server that lags behind its peers can truly deny a new id, which is why a denial must last two seconds. That figure was a guess, and a denial now [needs a higher id as its witness](bugs/registry-behind-one-url-loses-clicks.md).
 
 ## Comparing schemas
 
-`apache-avro` parses, but its `can_read` takes no names from references, and reports a union or an enum that only partly fits as a success of a second kind. Our own check is 170 lines.
+`apache-avro` parsed [at first](schema-parsers.md), but its `can_read` takes no names from references, and reports a union or an enum that only partly fits as a success of a second kind. Our own check is 170 lines.
 No maintained crate compares Protobuf or JSON schemas. The `jsonschema` crate would only have checked a schema against its draft, and was left out.
 
 Avro's own canonical form drops defaults and logical types, and the library's serialization drops the attributes of primitive types, such as Debezium's `connect.name`. Either would give two schemas one id.

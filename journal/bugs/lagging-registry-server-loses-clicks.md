@@ -28,3 +28,4 @@ An id that is far above all copied ones, as most damaged records have, still tak
 ## What is left
 
 Behind one URL, a node cannot ask each server. If the one that answers is over two seconds behind, records are rejected until it has caught up. Sending them again then charges them.
+That has [since been fixed](registry-behind-one-url-loses-clicks.md).

@@ -1,0 +1,13 @@
+# A Protobuf refund was read as a sale
+
+Fixed. It was found by the tester of data formats and connectors, and the case is [`protobuf-record-is-read-as-another-message`](../../tests/cases/protobuf-record-is-read-as-another-message).
+
+**How it showed.** The messages were nested in one that has a map before them. A refund of 200 became a sale of 200, with no reject.
+
+**The cause.** For Confluent, a text's `map` takes no index before the declared messages. We counted the compiler's entries, and gave a text and a descriptor one id although their indexes differed.
+
+**The fix.** A text's entries come last. A schema's identity includes its numbering, and each form is converted to the other with the same indexes (`registry/src/canonical/numbering.rs`). Stored digests stay as they were, so that old schemas are found, and the identity is indexed beside them.
+
+**The test** is `a_protobuf_id_stands_for_one_numbering_of_messages_in_either_form` in `crates/registry/src/tests.rs`.
+
+**The cost, and what is left.** Records that were written with the compiler's indexes under the id of such a text are now read by the text's. The bytes cannot tell which was meant.

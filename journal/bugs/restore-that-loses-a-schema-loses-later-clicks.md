@@ -1,0 +1,13 @@
+# A restore that lost a schema lost later clicks
+
+Fixed. It was found by the review of older known issues (KI-5), and the case is [`restore-that-loses-a-schema-loses-later-clicks`](../../tests/cases/restore-that-loses-a-schema-loses-later-clicks).
+
+**How it showed.** A tracker ran on with a schema that was registered after the backup. All 20 of its acknowledged clicks were rejected, and importing the schema charged none.
+
+**The cause.** The registry answered that the id did not exist, although it could only know that it lacked it.
+
+**The fix.** For an id that the lost history can have given out, the registry neither finds nor denies (`registry/src/absence.rs`). The task waits, `status` says for what, and an import or `settings --give-up-schema` ends the wait. Waiting had been [declined](../schema-registry.md#an-id-that-a-restore-has-lost) for want of those two things.
+
+**The test** is `an_id_that_a_restore_may_have_lost_is_in_no_absence_until_it_is_given_up` in that file.
+
+**The cost, and what is left.** After a restore, a damaged record with an id in that range, or with any guid, stops its task until an operator acts. The time of the backup is not known to the registry, so the range is every id that the clock had reached. Ids up to a million count only if the registry has one of those, so records are still rejected if a cluster's very first import came after its last backup.
