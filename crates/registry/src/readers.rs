@@ -95,7 +95,7 @@ impl Desk {
         let (confirmed, follower) =
             futures::join!(self.store.confirmed_with_clock(), self.follower());
         let (contents, clock) = confirmed?;
-        let number = number_of(&contents, id);
+        let number = number_of(&contents, id).filter(|it| contents.schemas.contains_key(it));
         Ok(match (show(&contents, caller, number), follower?) {
             // The schema may also have gained a subject that the caller can see.
             (SchemaAnswer::Absent(_) | SchemaAnswer::Forbidden, Some(follower)) => {
