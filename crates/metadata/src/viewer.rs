@@ -30,7 +30,7 @@ impl Viewer {
     /// Hides the text that may quote records which it may not read, and escapes the rest.
     pub fn restrict_reports(&self, catalog: &Catalog, seen: &mut RecentWorkers) {
         for (task, report) in seen.workers.iter_mut().flat_map(|(beat, _)| &mut beat.reports) {
-            if let Some(error) = &mut report.error {
+            for error in report.error.iter_mut().chain(&mut report.awaited_schema) {
                 let reads_inputs = catalog.jobs.get(&task.job).is_some_and(|job| {
                     let mut inputs = job.plan.streams.iter().filter(|it| it.access == Access::Read);
                     inputs.all(|input| self.may_read(catalog, &input.name))
