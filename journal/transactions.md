@@ -49,7 +49,7 @@ says that batches are still staged, and the controller asks again. Meanwhile oth
 
 **A batch that finds no slot gets `INVALID_PRODUCER_EPOCH`.** Kafka's error for a missing partition is `INVALID_TXN_STATE`. But here a well-behaved client meets this only after a timeout or a rebalance has aborted it, which Kafka reports by the epoch.
 
-**Transactional producers get Kafka's plain rule for retries.** A new epoch aborts their transaction, so none of the [evidence about client libraries](client-libraries.md) is needed. That evidence is now one struct, `RetryEvidence`.
+**Transactional producers at first got Kafka's plain rule for retries.** That [lost records](bugs/librdkafka-loses-a-transaction-after-an-outage.md), since clients abort without a new epoch. The reasoning had been this. A new epoch aborts their transaction, so none of the [evidence about client libraries](client-libraries.md) is needed. That evidence is now one struct, `RetryEvidence`.
 An enum would have needed a second type to keep the stored bytes.
 
 ## How it is checked
@@ -107,10 +107,10 @@ Most urgent first.
 2. **Have them tested by somebody else.** [The marathon](marathon.md) records transactions under faults. But the broker's part is not in the simulator, and the transaction suites of librdkafka and franz-go have not been run.
    A restore in the middle of both a move and a commit has been played only in the simulator, where the test stands in for the controller.
 3. **Say why producers are refused.** A shard keeps room for the copies of its staged batches, and `status` does not call that disk full. Put the staged bytes in `ReplicaStatus`, and warn when they exceed the node's room.
-4. **Count publishing in the memory budgets.** Each slot that is being published holds a piece of 2 MiB and a read window of 1 MiB.
+4. **Count publishing in the memory budgets.** Each slot that is being published holds a piece of 2 MiB and a read window of 1 MiB. A node copies 32 pieces for a shard at a time, besides the first piece of each commit that a client waits for.
 5. **Let other edits pass a job that waits.** While a shard reports staged batches for a new job's output, none of its other edits is confirmed.
 6. **Report the transactions that a lossy recovery tears.** They are only logged.
 7. **Speed.** Staged batches and pieces use neither the value log nor deferred applying.
-8. **The second transaction protocol (KIP-890).** Until then, as in Kafka before it, a late `Produce` or `TxnOffsetCommit` of one transaction can land in the same producer's next.
+8. **The second transaction protocol (KIP-890).** Until then, late requests are [told by their connections](bugs/delayed-produce-makes-an-aborted-record-visible.md).
 9. `DescribeProducers` lists only transactional producers, and `tagline_transactions` borrows the trait `Log` from `tagline_compaction`, which should move to a place that both can share.
 10. **The new consumer group protocol (KIP-848)** is not begun. It is about 3,000 lines, with groups that mix both protocols.

@@ -25,6 +25,8 @@ use crate::request_budget::RequestBudget;
 use crate::response_budget::ResponseBudget;
 use crate::transactions::Transactions;
 
+pub(crate) type LeadTimes = Mutex<BTreeMap<ShardId, (u64, Instant)>>;
+
 /// Serves Kafka clients on one node.
 pub struct Broker {
     pub(crate) host: Host,
@@ -41,7 +43,7 @@ pub struct Broker {
     /// Of each shard that this node has led, its last term, and the catalog's next space when that began.
     pub(crate) lead_starts: Mutex<BTreeMap<ShardId, (u64, u32)>>,
     /// The same, with the time at which that term began.
-    pub(crate) lead_times: Mutex<BTreeMap<ShardId, (u64, Instant)>>,
+    pub(crate) lead_times: Arc<LeadTimes>,
     /// The lowest space that is dead, and the version of the catalog in which it was sought.
     first_dead_space: Mutex<(Option<u32>, u64)>,
     /// Those of librdkafka's producers that want no answers, whose connections end at the first refusal.
@@ -61,7 +63,9 @@ impl Broker {
     pub(crate) fn new(mut host: Host) -> Self {
         host.client = host.client.with_patience(PATIENCE);
         let headroom = Arc::new(Mutex::new(Headroom::new(Instant::now())));
-        let transactions = Transactions::start(host.clone(), Arc::clone(&headroom));
+        let lead_times = Arc::default();
+        let transactions =
+            Transactions::start(host.clone(), Arc::clone(&headroom), Arc::clone(&lead_times));
         Self {
             accumulator: Accumulator::new(&host, Arc::clone(&headroom)),
             headroom,
@@ -72,7 +76,7 @@ impl Broker {
             leaders: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),
             lead_starts: Mutex::default(),
-            lead_times: Mutex::default(),
+            lead_times,
             first_dead_space: Mutex::default(),
             hung_up_on: Mutex::default(),
             tails: TailCache::new(host.client.clone()),

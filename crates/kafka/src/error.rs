@@ -29,8 +29,10 @@ pub enum CloseReason {
     Stopping,
     #[error("a producer that takes no acknowledgements is using old metadata")]
     Misdirected,
-    #[error("it is older than the transaction that it would end, so its request may be a late one")]
+    #[error("its request may be a late one of an earlier transaction")]
     MayBeLate,
+    #[error("its group has another coordinator now")]
+    CoordinatorMoved,
     #[error("a request of {0} bytes is too large, or this is not Kafka's plaintext protocol")]
     TooLarge(usize),
     #[error("a request names {0} things, which is too many; split it")]

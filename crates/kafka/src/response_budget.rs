@@ -30,7 +30,7 @@ pub struct ResponseBudget {
     state: Mutex<State>,
     /// Has a permit for each byte. Whoever holds some waits only for the log.
     reading: Semaphore,
-    /// Has one permit. Whoever holds it waits only for coordinators' journals.
+    /// Has one permit. Whoever holds it waits only for shards that this node leads.
     copying: Semaphore,
     /// The shards on which a read has failed. Nobody keeps a turn while waiting for one of these.
     doubted: Mutex<BTreeSet<ShardId>>,
@@ -102,7 +102,7 @@ impl ResponseBudget {
         .await
     }
 
-    /// Waits for a turn to copy about so much of what groups hold. A small copy needs none. A copy
+    /// Waits for a turn to copy about so much of what groups or transactions hold. A small copy needs none. A copy
     /// is kept until its coordinator is confirmed, so the large ones are made one at a time.
     pub async fn turn_to_copy(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
         if bytes <= SMALL_BYTES {

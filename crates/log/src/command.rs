@@ -159,6 +159,14 @@ impl<B> Command<B> {
             _ => None,
         }
     }
+
+    /// The same, for leaving some out.
+    pub fn items_mut(&mut self) -> Option<&mut Vec<PublishItem<B>>> {
+        match self {
+            Self::Publish(items) | Self::Stage(Stage { items, .. }) => Some(items),
+            _ => None,
+        }
+    }
 }
 
 /// Writers and local tags that are to change their home shard together, under their old names.

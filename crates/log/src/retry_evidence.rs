@@ -36,6 +36,7 @@ pub struct RetryEvidence {
     pub may_reuse_numbers: bool,
     /// Set if its source never takes a new epoch, and has to go on in a tag that has none of its earlier parts.
     /// One of those may yet come under other numbers, so for a while no retry of that source is acknowledged.
+    /// For a [staged](crate::transaction::Stage) part, it says that its source has no earlier one to send.
     #[serde(with = "crate::FieldSince::<21>")]
     pub may_begin_midway: bool,
 }

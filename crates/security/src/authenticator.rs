@@ -168,7 +168,12 @@ impl Login {
 
     /// The [owner](tagline_log::ProducerSequence::owner) of the user's Kafka producers.
     pub fn kafka_owner(&self) -> u64 {
-        owner_of("kafka", &self.account.name)
+        Self::kafka_owner_of(&self.account)
+    }
+
+    /// The same for any account.
+    pub fn kafka_owner_of(account: &Account) -> u64 {
+        owner_of("kafka", &account.name)
     }
 
     /// Ends soon after the account has been changed or removed. Close the connection then.

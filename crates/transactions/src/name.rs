@@ -56,21 +56,27 @@ impl<'a, L: Log> Name<'a, L> {
     }
 
     /// Opens a transaction or adds to it, so that it can stage batches for these local tags. Each is listed
-    /// with a shard that is or was its home. `timeout_ms` is as it was registered.
+    /// with a shard that is or was its home. `timeout_ms` is as it was registered, and `last_aborted` as
+    /// [its home has it](NameState::last_aborted).
     ///
     /// After a refusal, it may be open without some of the tags, or have empty slots that stay until that timeout.
     pub async fn open(
         &self,
         owner: u64,
-        id: TransactionId,
+        (id, last_aborted): (TransactionId, Option<u64>),
         timeout_ms: u32,
         tags: impl IntoIterator<Item = (Tag, ShardId)>,
     ) -> Result<NameState, Failure> {
         let mut wanted = by_shard(tags);
         loop {
             let open = |(&shard, tags): (&ShardId, &Vec<Tag>)| {
-                let header =
-                    SlotHeader { home: self.home, name: self.name.into(), owner, timeout_ms };
+                let header = SlotHeader {
+                    home: self.home,
+                    name: self.name.into(),
+                    owner,
+                    timeout_ms,
+                    last_aborted,
+                };
                 self.settler.step(shard, id, SlotStep::Open { header, tags: tags.clone() })
             };
             // A slot's refusal waits for the home's, which says more. The home's waits for nothing.
@@ -167,6 +173,11 @@ impl<'a, L: Log> Name<'a, L> {
     /// Tells the home that a transaction has [ended](Name::end). Otherwise its slots are looked for once more.
     pub async fn finish(&self, id: TransactionId) -> Result<(), Failure> {
         self.step(HomeStep::Finish(id)).await.map(drop)
+    }
+
+    /// See [`HomeStep::Transfer`].
+    pub async fn transfer(&self, from: u64, to: u64) -> Result<(), Failure> {
+        self.step(HomeStep::Transfer((from, to))).await.map(drop)
     }
 
     /// See [`HomeStep::Revoke`]. It then settles the name, and gives its state from before that.

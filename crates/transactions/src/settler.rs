@@ -117,6 +117,8 @@ impl<'a, L: Log> Settler<'a, L> {
                 tracing::warn!(%shard, ?id, "a recovery has lost a commit, so only part of that transaction is published");
             }
             while let Some(extent) = state.next {
+                let _turn =
+                    OptionFuture::from(self.turns.map(|it| it.take_for_piece(shard, id))).await;
                 state =
                     self.step(shard, id, SlotStep::Publish(self.read_piece(extent).await?)).await?;
             }

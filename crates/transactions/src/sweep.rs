@@ -10,15 +10,13 @@ use tagline_log::{Answer, Failure, Query, ShardId};
 
 use crate::{Log, Name, Settler};
 
-/// How many transactions are worked on at once. Each holds a piece for each of its shards.
-const MAX_SETTLING: usize = 64;
 /// How many shards are asked at once.
 const MAX_ASKED: usize = 16;
 
 impl<L: Log> Settler<'_, L> {
     /// Settles what is overdue on each shard that `rounds` names. A shard's leader should name it about once
     /// a second, while it has [any](tagline_log::ReplicaStatus::unsettled_transactions). A transaction that
-    /// takes long holds up no later round.
+    /// takes long holds up no other, and no later round. Only the [copying](crate::Turns) is limited, for each shard.
     pub async fn sweep(self, rounds: impl Stream<Item = ShardId>) {
         let settling = &Mutex::new(BTreeSet::new());
         let ask = |shard| async move {
@@ -41,7 +39,7 @@ impl<L: Log> Settler<'_, L> {
             .map(ask)
             .buffer_unordered(MAX_ASKED)
             .flatten()
-            .for_each_concurrent(MAX_SETTLING, settle)
+            .for_each_concurrent(None, settle)
             .await;
     }
 

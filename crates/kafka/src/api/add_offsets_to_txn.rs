@@ -25,5 +25,5 @@ async fn add(
     )?;
     call.caller.check_group(&request.group_id)?;
     let shard = shard_of(&call.broker.catalog(), &request.group_id);
-    call.broker.transactions.add(holder, call.caller.via(), &[(notices_tag(shard), shard)]).await
+    call.broker.transactions.add(holder, call.arrival(shard), &[(notices_tag(shard), shard)]).await
 }

@@ -48,5 +48,5 @@ async fn add(
     let holder = call.caller.holder(&request.v3_and_below_transactional_id, id, epoch)?;
     let catalog = call.broker.catalog();
     let tags = Vec::from_iter(tags.into_iter().map(|tag| (tag, catalog.home(tag))));
-    call.broker.transactions.add(holder, call.caller.via(), &tags).await
+    call.broker.transactions.add(holder, call.arrival(&tags), &tags).await
 }

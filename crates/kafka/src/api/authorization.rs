@@ -97,4 +97,14 @@ impl ClientContext<'_> {
         self.check_group(group)?;
         self.broker.coordinators.of_group(group)
     }
+
+    /// The way to read or delete a group's offsets. They then include those of every commit that has returned.
+    pub(super) async fn settled_coordinator(
+        &self,
+        group: &str,
+    ) -> Result<Arc<CoordinatorHandle>, ResponseError> {
+        let coordinator_handle = self.coordinator_handle(group)?;
+        self.broker.offset_settler(&coordinator_handle).catch_up(Some(group)).await?;
+        Ok(coordinator_handle)
+    }
 }

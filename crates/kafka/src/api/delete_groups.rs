@@ -19,6 +19,6 @@ pub async fn serve(
 }
 
 async fn delete(call: &RequestContext<'_>, name: &str) -> Result<(), ResponseError> {
-    let coordinator_handle = call.caller.coordinator_handle(name)?;
+    let coordinator_handle = call.caller.settled_coordinator(name).await?;
     coordinator_handle.surely(|coordinator, now| coordinator.delete(now, name)).await?
 }

@@ -28,7 +28,7 @@ pub async fn serve(
     tags.iter()
         .flatten()
         .for_each(|&tag| _ = by_shard.entry(catalog.home(tag)).or_default().insert(tag));
-    let mut found = BTreeMap::new();
+    let (_turn, mut found) = (call.broker.answers.turn_to_copy(usize::MAX).await, BTreeMap::new());
     for (shard, tags) in
         by_shard.into_iter().filter(|it| are_served(&catalog) && call.broker.leads(it.0))
     {

@@ -1,5 +1,6 @@
 //! EndTxn: answered once all of a commit can be read, or all of an abort has been dropped.
 
+use kafka_protocol::ResponseError::{InvalidTxnState, TransactionalIdAuthorizationFailed};
 use kafka_protocol::messages::{EndTxnRequest, EndTxnResponse};
 
 use super::RequestContext;
@@ -24,5 +25,21 @@ async fn end(call: &RequestContext<'_>, request: &EndTxnRequest) -> Result<(), T
         *request.producer_id,
         request.producer_epoch,
     )?;
-    call.broker.transactions.end(holder, call.caller.via(), request.committed).await
+    let transactions = &call.broker.transactions;
+    let end = || transactions.end(holder, call.arrival(request.committed), request.committed);
+    match end().await {
+        // Flink commits what it had checkpointed without initializing, also after its cluster has been secured.
+        Err(TransactionError::Code(TransactionalIdAuthorizationFailed))
+            if transactions.claim(holder.name, holder.owner).await? == holder.owner =>
+        {
+            end().await
+        }
+        // Its last transaction is committed, and the next has not reached the coordinator.
+        Err(TransactionError::Code(InvalidTxnState))
+            if !request.committed && call.caller.library.lock().never_aborts_a_commit() =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    }
 }

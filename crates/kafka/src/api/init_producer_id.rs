@@ -1,9 +1,12 @@
 //! InitProducerId: a new id for an idempotent producer, also for one that asks for a new epoch. A transactional
 //! one is answered once the last holder of its name has been fenced, and that one's transaction settled.
 
-use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, InvalidTransactionTimeout};
+use kafka_protocol::ResponseError::{
+    self, CoordinatorLoadInProgress, InvalidTransactionTimeout, TransactionalIdAuthorizationFailed,
+};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use tagline_log::transaction::MAX_TIMEOUT_MS;
+use tagline_metadata::Right;
 
 use super::{RequestContext, code_of};
 use crate::FIRST_SOURCE;
@@ -44,9 +47,17 @@ async fn register(
         FIRST_SOURCE + fresh_id(call).await? as u64,
         producer(*request.producer_id, request.producer_epoch),
     );
-    call.broker
-        .transactions
-        .register((name, call.caller.user()), source, timeout_ms, renews)
-        .await
-        .map(id_and_epoch)
+    let (transactions, user) = (&call.broker.transactions, call.caller.user());
+    let register = |owner| {
+        transactions.register((name, owner), source, timeout_ms, renews, call.arrival(renews))
+    };
+    let holder = match register(user).await {
+        // An administrator may fence another user's id, as `forceTerminateTransaction` does. It stays that user's.
+        Err(TransactionalIdAuthorizationFailed) => match transactions.claim(name, user).await? {
+            owner if owner == user || call.caller.may(Right::Admin, name) => register(owner).await,
+            _ => Err(TransactionalIdAuthorizationFailed),
+        },
+        holder => holder,
+    };
+    holder.map(id_and_epoch)
 }

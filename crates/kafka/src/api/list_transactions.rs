@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::UNIX_EPOCH;
 
-use kafka_protocol::ResponseError::{self, InvalidRegularExpression};
+use kafka_protocol::ResponseError::{self, CoordinatorLoadInProgress, InvalidRegularExpression};
 use kafka_protocol::messages::list_transactions_response::TransactionState;
 use kafka_protocol::messages::{
     ListTransactionsRequest, ListTransactionsResponse, TransactionalId,
 };
 use regex::{Regex, RegexBuilder};
 use tagline_log::transaction::NameState;
+use tokio::time::timeout;
 
 use super::{RequestContext, code_of};
+use crate::response_budget::COPY_PATIENCE;
 use crate::transactions::{STATES, id_and_epoch, state_name};
 
 /// The most that a pattern may take once it is compiled.
@@ -21,7 +23,10 @@ pub async fn serve(
     call: &RequestContext<'_>,
     request: ListTransactionsRequest,
 ) -> ListTransactionsResponse {
-    let listed = list(call, &request).await;
+    let _turn = call.broker.answers.turn_to_copy(usize::MAX).await;
+    let listed = timeout(COPY_PATIENCE, list(call, &request))
+        .await
+        .unwrap_or(Err(CoordinatorLoadInProgress));
     let unknown = request.state_filters.into_iter().filter(|it| !STATES.contains(&it.as_str()));
     ListTransactionsResponse::default()
         .with_error_code(code_of(&listed))

@@ -50,6 +50,7 @@ mod topics;
 mod txn_offset_commit;
 
 use std::fmt::Display;
+use std::hash::{BuildHasher, Hash};
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -63,7 +64,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tagline_log::ConnectionPermit;
 use tagline_metadata::{AdminError, ConfirmedCatalog};
 use tagline_security::Login;
@@ -74,7 +75,7 @@ use crate::compat::Library;
 use crate::error::CloseReason;
 use crate::producer_backlog::ProducerBacklog;
 use crate::rope::Rope;
-use crate::transactions::Connection;
+use crate::transactions::{Arrival, Connection};
 
 pub use self::leader_hints::watch_leads;
 pub use self::produce::{MAX_BATCH_BYTES, MAX_PRODUCE_MEMORY_BYTES};
@@ -135,6 +136,7 @@ pub struct ClientContext<'a> {
         Mutex<Option<oneshot::Receiver<Box<crate::compat::sequence_errors::SequenceErrors>>>>,
     settled: Mutex<crate::compat::acknowledged_batches::AcknowledgedBatches>,
     midway_starts: Mutex<crate::compat::midway_starts::MidwayStarts>,
+    doubted_batches: Arc<Mutex<produce::DoubtedBatches>>,
     silent_shards: Mutex<silent_shards::SilentShards>,
 }
 
@@ -187,6 +189,7 @@ impl<'a> ClientContext<'a> {
             sequence_errors,
             settled: Mutex::default(),
             midway_starts: Mutex::default(),
+            doubted_batches: Arc::default(),
             silent_shards: Mutex::default(),
         }
     }
@@ -203,7 +206,7 @@ impl<'a> ClientContext<'a> {
     }
 
     fn via(&self) -> Connection {
-        Connection { number: self.connection.number(), next_number: self.connection.next_number() }
+        Connection { number: self.connection.number(), accepted: self.connection.accepted() }
     }
 
     fn decode<R: Decodable>(&self, bytes: &mut Bytes, version: i16) -> Result<R, CloseReason> {
@@ -234,6 +237,7 @@ macro_rules! plain_apis {
             (FetchRequest::KEY, 4..=18),
             (MetadataRequest::KEY, 0..=13),
             (EndTxnRequest::KEY, 0..=4),
+            (OffsetFetchRequest::KEY, 1..=10),
             $((<$request>::KEY, $versions)),*
         ];
 
@@ -252,7 +256,6 @@ macro_rules! plain_apis {
 plain_apis! {
     list_offsets: ListOffsetsRequest, 1..=11;
     offset_commit: OffsetCommitRequest, 2..=10;
-    offset_fetch: OffsetFetchRequest, 1..=10;
     offset_for_leader_epoch: OffsetForLeaderEpochRequest, 2..=4;
     find_coordinator: FindCoordinatorRequest, 0..=6;
     join_group: JoinGroupRequest, 0..=9;
@@ -320,6 +323,10 @@ pub async fn start<'a>(
             let request = call.decode(frame)?;
             Ok(async move { call.encode(&end_txn::serve(&call, request).await?) }.boxed())
         }
+        ApiKey::OffsetFetch => {
+            let request = call.decode(frame)?;
+            Ok(async move { call.encode(&offset_fetch::serve(&call, request).await?) }.boxed())
+        }
         ApiKey::Fetch => {
             let request = call.decode(frame)?;
             // It drops what was decoded before it waits.
@@ -337,6 +344,17 @@ fn is_served(key: i16, version: i16) -> bool {
 impl RequestContext<'_> {
     fn version(&self) -> i16 {
         self.header.request_api_version
+    }
+
+    /// How a transactional request came, given all that it asks.
+    fn arrival(&self, content: impl Hash) -> Arrival {
+        let (key, client_id) = (self.header.request_api_key, self.header.client_id.as_deref());
+        let library = *self.caller.library.lock();
+        Arrival {
+            via: self.caller.via(),
+            digest: FxBuildHasher.hash_one((key, content)),
+            is_never_repeated: library.never_repeats(key, self.version(), client_id.unwrap_or("")),
+        }
     }
 
     /// Versions before `first` do not know the error that says that a producer has been replaced.

@@ -51,7 +51,7 @@ async fn delete(
     group: &str,
     partitions: BTreeSet<Partition>,
 ) -> Result<BTreeSet<String>, ResponseError> {
-    let coordinator_handle = call.caller.coordinator_handle(group)?;
+    let coordinator_handle = call.caller.settled_coordinator(group).await?;
     coordinator_handle
         .surely(|coordinator, _| coordinator.delete_offsets(group, partitions))
         .await?

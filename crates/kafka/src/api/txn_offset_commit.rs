@@ -13,7 +13,7 @@ use tagline_metadata::Right;
 use super::deleted_topic_check::doubted_spaces;
 use super::offset_commit::{Positions, add_position};
 use super::{RequestContext, code_of};
-use crate::groups::{Identity, stage_notice};
+use crate::groups::{Identity, shard_of, stage_notice};
 
 pub async fn serve(
     call: &RequestContext<'_>,
@@ -68,9 +68,14 @@ async fn save(
     let (group, broker) = (request.group_id.as_str(), call.broker);
     let coordinator_handle = call.caller.coordinator_handle(group)?;
     let spaces = offsets.values().map(|(tag, _)| tag.space()).collect();
-    let (id, doubted) =
-        try_join(broker.transactions.open_id(holder), doubted_spaces(call, group, spaces)).await?;
-    coordinator_handle.hastily(|coordinator, now| {
+    let positions = Vec::from_iter(offsets.iter().map(|(partition, it)| (partition, it.1.offset)));
+    let (shard, arrival) = (shard_of(&broker.catalog(), group), call.arrival((group, positions)));
+    let (id, doubted) = try_join(
+        broker.transactions.meant_by_offsets(holder, shard, arrival),
+        doubted_spaces(call, group, spaces),
+    )
+    .await?;
+    let added = coordinator_handle.hastily(|coordinator, now| {
         let catalog = broker.catalog();
         if !doubted.is_empty()
             || offsets.values().any(|(tag, _)| catalog.is_dead_space(tag.space()))
@@ -79,7 +84,12 @@ async fn save(
         }
         let offsets = offsets.into_iter().map(|(partition, (_, committed))| (partition, committed));
         coordinator.add_pending(now, group, who, (holder, id), offsets.collect())
-    })??;
+    })?;
+    if added == Err(CoordinatorLoadInProgress) {
+        // The offsets of transactions that have ended may be in the way, and need not be when it is sent again.
+        broker.offset_settler(&coordinator_handle).catch_up(Some(group)).await?;
+    }
+    added?;
     try_join(coordinator_handle.confirm(), stage_notice(&broker.host, group, holder.owner, id))
         .await
         .map(drop)

@@ -70,6 +70,11 @@ impl Fingerprint {
         }
     }
 
+    /// One whose checksum covers the keys and values, which no library changes in a retry.
+    pub fn of_payloads() -> Self {
+        Self { payloads: Some(u32::MAX), ..Self::default() }
+    }
+
     /// KafkaJS gives each try new timestamps and never takes a new epoch, so its first batch too must be known by its
     /// keys and values. Those that give sequence 0 to other records are told from it: franz-go by its
     /// leader epoch, and Sarama because it does so only in later epochs. So Sarama's very first batch is known in this way too.

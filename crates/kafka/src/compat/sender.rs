@@ -15,6 +15,8 @@ pub struct Sender {
     is_like_kafkajs: bool,
     via: Option<ProducerConnection>,
     is_transactional: bool,
+    /// Whether the shards can compare the checksums of transactional batches.
+    is_checked: bool,
 }
 
 impl Sender {
@@ -27,20 +29,24 @@ impl Sender {
             library,
             is_like_kafkajs,
             via: library.overtakes_unanswered_batches().then(pipeline),
-            is_transactional: false,
+            ..Self::default()
         }
     }
 
-    /// It gets the plain rule of id, epoch and sequence. A new epoch aborts its transaction, so nothing that it
+    /// Its batches are compared only with those of the same transaction. A new epoch aborts that, so nothing that it
     /// sends again under other numbers is stored twice.
-    pub fn transactional(library: Library) -> Self {
-        Self { library, is_transactional: true, ..Self::default() }
+    pub fn transactional(library: Library, format: u32) -> Self {
+        Self { library, is_transactional: true, is_checked: format >= 23, ..Self::default() }
     }
 
     /// See [`Fingerprint::new`].
     pub fn fingerprint(&self, batch: Batch, has_objection: bool) -> Fingerprint {
         if self.is_transactional {
-            return Fingerprint::default();
+            return if self.is_checked {
+                Fingerprint::of_payloads()
+            } else {
+                Fingerprint::default()
+            };
         }
         let mut fingerprint = Fingerprint::new(batch, self.library, has_objection);
         if self.is_like_kafkajs {
@@ -52,7 +58,9 @@ impl Sender {
     /// The evidence that a batch's own records give.
     pub fn evidence(&self, fingerprint: &Fingerprint) -> RetryEvidence {
         if self.is_transactional {
-            return RetryEvidence::NONE;
+            let may_reuse_numbers = self.is_checked && !self.library.never_reuses_numbers();
+            let checksum = fingerprint.checksum;
+            return RetryEvidence { checksum, may_reuse_numbers, ..RetryEvidence::NONE };
         }
         RetryEvidence {
             checksum: fingerprint.checksum,

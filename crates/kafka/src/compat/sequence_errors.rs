@@ -38,6 +38,7 @@ pub struct ErrorContext<'a> {
     /// How many moves the cluster has made. One gives its partitions another leader too.
     pub moves: u64,
     pub library: Library,
+    pub is_transactional: bool,
 }
 
 /// What one connection's producer may have been through.
@@ -66,9 +67,11 @@ impl SequenceErrors {
     pub fn amend<'a>(
         &mut self,
         topics: impl Iterator<Item = (&'a [u8], &'a mut [BatchAnswer])>,
-        ErrorContext { leading, moves, library }: ErrorContext,
+        ErrorContext { leading, moves, library, is_transactional }: ErrorContext,
     ) {
         let has_changed = moves > 0 || leading.values().any(|&term| term > 1);
+        // Each makes librdkafka fail the batch and take a new epoch. The other would be fatal to it.
+        let last_error = if is_transactional { UnknownProducerId } else { InvalidProducerEpoch };
         let excuses = if has_changed { IN_FLIGHT } else { 0 };
         if self.leading != *leading || self.moves != moves {
             (self.leading, self.moves) = (leading.clone(), moves);
@@ -92,7 +95,9 @@ impl SequenceErrors {
                     answer.error_code = NetworkException.code();
                 }
                 match library {
-                    Library::Librdkafka => partition.amend_for_librdkafka(answer, batch),
+                    Library::Librdkafka => {
+                        partition.amend_for_librdkafka(answer, batch, last_error)
+                    }
                     _ => partition.amend(answer),
                 }
                 if let Some(batch) = batch.filter(|_| library.may_restart_numbering()) {
@@ -142,17 +147,25 @@ impl Partition {
         }
     }
 
-    fn amend_for_librdkafka(&mut self, answer: &mut BatchAnswer, batch: Option<BatchSequence>) {
+    fn amend_for_librdkafka(
+        &mut self,
+        answer: &mut BatchAnswer,
+        batch: Option<BatchSequence>,
+        last_error: ResponseError,
+    ) {
         let error = ResponseError::try_from_code(answer.error_code);
         let is_gap = matches!(error, Some(OutOfOrderSequenceNumber | UnknownProducerId));
-        self.gap =
-            batch.filter(|_| is_gap).and_then(|batch| self.count_gap(answer, batch)).map(Box::new);
+        self.gap = batch
+            .filter(|_| is_gap)
+            .and_then(|batch| self.count_gap(answer, batch, last_error))
+            .map(Box::new);
     }
 
     fn count_gap(
         &self,
         answer: &mut BatchAnswer,
         batch: BatchSequence,
+        last_error: ResponseError,
     ) -> Option<(BatchSequence, u8)> {
         let (lowest, tries) = match self.gap.as_deref() {
             Some(&(lowest, tries)) if lowest.run == batch.run && lowest.first <= batch.first => {
@@ -169,7 +182,7 @@ impl Partition {
         }
         let message =
             "the partition lacks this producer's earlier records, so these were not stored";
-        replace(answer, InvalidProducerEpoch, message);
+        replace(answer, last_error, message);
         None
     }
 }
@@ -220,7 +233,8 @@ mod tests {
             let serial = ProducerSequence { source: 1, epoch: 0, first, owner: 0 };
             let numbers = BatchSequence::new(Tag::local(ShardId(1), self.space, 0), serial);
             let leading = &BTreeMap::from([(ShardId::CONTROL, self.term)]);
-            let now = ErrorContext { leading, moves: 0, library: self.library };
+            let now =
+                ErrorContext { leading, moves: 0, library: self.library, is_transactional: false };
             let mut answers = [BatchAnswer::new(self.partition)];
             (answers[0].error_code, answers[0].numbers) = (code, Some((numbers, 1)));
             self.errors.amend([(&b"topic"[..], &mut answers[..])].into_iter(), now);

@@ -18,7 +18,7 @@ use super::group::Group;
 use super::group_store::offset_bytes;
 use super::member::answer;
 use super::outlived::Outlived;
-use super::pending::{MAX_PENDING_BYTES, PendingOffsets, PendingTable};
+use super::pending::{MAX_PENDING_BYTES, PendingOffsets, PendingTable, is_among};
 use super::quotas::{MAX_OFFSET_BYTES, Quotas, Resource};
 use super::{
     Admission, Change, Committed, GroupMetadata, GroupStore, GroupView, Identity, Join, Moment,
@@ -263,8 +263,9 @@ impl Coordinator {
         let group =
             if who.generation < 0 { self.find_or_found(now, name, user) } else { self.find(name) };
         group?.allow_commit(now, who)?;
+        let is_committed = |partition: &Partition| is_among(&offsets, partition);
         let superseded =
-            self.group_store.pending(name).map(|it| it.supersede(name, &offsets, u64::MAX));
+            self.group_store.pending(name).map(|it| it.supersede(name, is_committed, u64::MAX));
         Change::committing(name, offsets)
             .chain(superseded.into_iter().flatten())
             .for_each(|change| self.record(change));
@@ -309,7 +310,13 @@ impl Coordinator {
         if entry.bytes() > MAX_PENDING_BYTES {
             return Err(InvalidCommitOffsetSize);
         }
-        self.check_room(name, holder.owner, entry.bytes(), || entry.bytes())?;
+        self.check_room(name, holder.owner, self.group_store.growth(name, &entry.offsets), || {
+            entry.bytes()
+        })
+        .and_then(|()| self.check_room_for_pending(name, holder.owner, id, &entry))
+        .map_err(|error| {
+            if self.has_other_pending(name, id) { CoordinatorLoadInProgress } else { error }
+        })?;
         if who.generation < 0 && who.member.is_empty() {
             self.find_or_found(now, name, holder.owner)?.note_use(now);
         } else {
@@ -318,6 +325,26 @@ impl Coordinator {
         self.record(Change::Pending((name.into(), id, Some(entry))));
         self.count(name);
         Ok(())
+    }
+
+    /// Pending offsets take room until their transaction ends. A group may always have those of one, or as much as it
+    /// has committed, so that offsets which only move are taken on a shard that is full.
+    fn check_room_for_pending(
+        &self,
+        name: &str,
+        user: u64,
+        id: TransactionId,
+        entry: &PendingOffsets,
+    ) -> Result<(), ResponseError> {
+        let pending_bytes = self.group_store.pending(name).map_or(0, PendingTable::bytes);
+        let committed_bytes = self.group_store.offset_bytes_of(name).saturating_sub(pending_bytes);
+        let is_free = committed_bytes > 0 && !self.has_other_pending(name, id)
+            || pending_bytes + entry.bytes() <= committed_bytes;
+        self.check_room(name, user, if is_free { 0 } else { entry.bytes() }, || entry.bytes())
+    }
+
+    fn has_other_pending(&self, name: &str, id: TransactionId) -> bool {
+        self.group_store.pending(name).is_some_and(|it| it.0.keys().any(|&other| other != id))
     }
 
     /// The transaction has committed. It may be told so any number of times.
@@ -378,9 +405,15 @@ impl Coordinator {
             .ok_or(GroupIdNotFound)?
             .subscribed_topics()
             .ok_or(NonEmptyGroup)?;
+        let is_read = |partition: &Partition| subscribed.contains(partition.0.as_bytes());
+        let is_deleted =
+            |partition: &Partition| partitions.contains(partition) && !is_read(partition);
+        let superseded =
+            self.group_store.pending(name).map(|it| it.supersede(name, is_deleted, u64::MAX));
+        superseded.into_iter().flatten().for_each(|change| self.record(change));
         let mut kept = BTreeSet::new();
         for partition in partitions {
-            if subscribed.contains(partition.0.as_bytes()) {
+            if is_read(&partition) {
                 kept.insert(partition.0);
             } else if self.group_store.offsets(name).is_some_and(|it| it.contains_key(&partition)) {
                 self.record(Change::OffsetDeleted((name.into(), partition)));

@@ -34,6 +34,11 @@ impl PendingOffsets {
     }
 }
 
+/// `offsets` must be in order.
+pub fn is_among(offsets: &[(Partition, Committed)], partition: &Partition) -> bool {
+    offsets.binary_search_by(|it| it.0.cmp(partition)).is_ok()
+}
+
 /// One group's. Its methods give the changes that would bring about what is asked.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PendingTable(pub BTreeMap<TransactionId, PendingOffsets>);
@@ -53,20 +58,18 @@ impl PendingTable {
             return Vec::new();
         };
         let mut changes = Vec::from_iter(Change::committing(group, entry.offsets.clone()));
-        changes.extend(self.supersede(group, &entry.offsets, entry.order));
+        changes.extend(self.supersede(group, |it| is_among(&entry.offsets, it), entry.order));
         changes
     }
 
-    /// Takes the partitions of `committed`, which are in order, out of the entries up to this `order`.
+    /// Takes the partitions whose offsets have been committed or deleted out of the entries up to this `order`.
     pub fn supersede(
         &self,
         group: &str,
-        committed: &[(Partition, Committed)],
+        is_changed: impl Fn(&Partition) -> bool,
         order: u64,
     ) -> Vec<Change> {
-        let stays = |(partition, _): &(Partition, Committed)| {
-            committed.binary_search_by(|it| it.0.cmp(partition)).is_err()
-        };
+        let stays = |(partition, _): &(Partition, Committed)| !is_changed(partition);
         let touched =
             self.0.iter().filter(|(_, it)| it.order <= order && !it.offsets.iter().all(stays));
         let reduce = |(&id, entry): (&TransactionId, &PendingOffsets)| {
@@ -75,6 +78,11 @@ impl PendingTable {
             Change::Pending((group.into(), id, Some(entry)))
         };
         touched.map(reduce).collect()
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(PendingOffsets::bytes).sum()
     }
 
     /// The partitions whose offsets may yet change.

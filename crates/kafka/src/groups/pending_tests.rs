@@ -107,3 +107,38 @@ fn a_new_generation_waits_for_the_other_members_transactions_until_they_can_be_r
     scene.coordinator.forget_pending(GROUP, id(1));
     assert_eq!(scene.awaited_by(&leader), []);
 }
+
+#[test]
+fn a_deleted_offset_is_not_brought_back_by_a_transaction_that_had_sent_it_before() {
+    let mut scene = Scene::new();
+    scene.send_offsets(1, OUTSIDER, &[(0, 10), (1, 11)]).unwrap();
+    scene.coordinator.delete_offsets(GROUP, [("clicks".into(), 0)].into()).unwrap();
+    scene.coordinator.commit_pending(GROUP, id(1));
+    assert_eq!(scene.offsets(), [11]);
+}
+
+#[test]
+fn offsets_that_only_move_are_never_refused_for_good() {
+    let mut scene = Scene::new();
+    let offsets = Vec::from_iter((0..5000).map(|it| (it, 1)));
+    scene.send_offsets(0, OUTSIDER, &offsets).unwrap();
+    scene.coordinator.commit_pending(GROUP, id(0));
+    let refusal = (1..).find_map(|source| {
+        scene.coordinator.take_changes();
+        Some((source, scene.send_offsets(source, OUTSIDER, &offsets).err()?))
+    });
+    let (refused, error) = refusal.unwrap();
+    assert_eq!(error, CoordinatorLoadInProgress);
+    (0..refused).for_each(|source| scene.coordinator.forget_pending(GROUP, id(source)));
+    assert_eq!(scene.send_offsets(refused, OUTSIDER, &offsets), Ok(()));
+}
+
+#[test]
+fn a_survey_names_the_transactions_whose_offsets_it_lacks() {
+    let mut scene = Scene::new();
+    scene.send_offsets(1, OUTSIDER, &[(0, 10)]).unwrap();
+    scene.send_offsets(2, OUTSIDER, &[(1, 20)]).unwrap();
+    scene.coordinator.commit_pending(GROUP, id(1));
+    let groups = survey::summarise(scene.coordinator.group_store(), &Default::default());
+    assert_eq!(groups[0].pending, [id(2)]);
+}

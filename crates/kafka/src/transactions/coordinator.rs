@@ -2,7 +2,7 @@
 //! mean is guessed from what this node last saw. A wrong guess changes nothing in the log, and is put right.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, join};
 use kafka_protocol::ResponseError::{self, *};
@@ -12,8 +12,9 @@ use tagline_log::transaction::{
 use tagline_log::{Failure, Refusal, ShardId, Tag};
 use tokio::time::sleep;
 
+use super::late_requests::{Lead, Series};
 use super::latest::Guess;
-use super::{Connection, Transactions};
+use super::{Arrival, Transactions};
 
 /// After this long the client is told to ask again, before it gives up its connection. The work goes on meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
@@ -32,7 +33,7 @@ pub struct Holder<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransactionError {
     Code(ResponseError),
-    /// The connection must be closed. See [`latest`](super::latest).
+    /// The connection must be closed. See [`late_requests`](super::late_requests).
     MayBeLate,
 }
 
@@ -47,6 +48,7 @@ fn explain(failure: Failure) -> ResponseError {
     use TransactionRefusal::*;
     let Failure::Refused(refusal) = failure else { return CoordinatorLoadInProgress };
     match refusal {
+        Refusal::NotLeader(_) => NotCoordinator,
         Refusal::Replaced => ProducerFenced,
         Refusal::Forbidden => TransactionalIdAuthorizationFailed,
         Refusal::Transaction(UnknownName) => InvalidProducerIdMapping,
@@ -93,19 +95,33 @@ impl Holder<'_> {
 }
 
 impl Transactions {
-    /// Does `work`, for as long as this node leads the name's home.
-    async fn coordinate<T, E: From<ResponseError>>(
+    fn lead(&self, shard: ShardId) -> Result<Lead, ResponseError> {
+        let term = *self.host.leading.borrow().get(&shard).ok_or(NotCoordinator)?;
+        let noted = self.lead_times.lock().get(&shard).copied().filter(|it| it.0 == term);
+        Ok(Lead { term, began: noted.map_or_else(Instant::now, |it| it.1) })
+    }
+
+    /// Does `work`, for as long as this node's present lead of the name's home lasts.
+    async fn coordinate<T, E: From<ResponseError>, F: Future<Output = Result<T, E>>>(
         &self,
         name: &str,
-        work: impl Future<Output = Result<T, E>>,
+        work: impl FnOnce(Lead) -> F,
     ) -> Result<T, E> {
         let (home, mut leading) = (self.home_of(name), self.host.leading.clone());
+        let lead = self.lead(home)?;
         tokio::select! {
             biased;
-            () = async { drop(leading.wait_for(|it| !it.contains_key(&home)).await) } => Err(NotCoordinator.into()),
-            outcome = work => outcome,
+            () = async { drop(leading.wait_for(|it| it.get(&home) != Some(&lead.term)).await) } => Err(NotCoordinator.into()),
+            outcome = work(lead) => outcome,
             () = sleep(LONGEST_WAIT) => Err(CoordinatorLoadInProgress.into()),
         }
+    }
+
+    /// Refuses a request that may be a late one. It must be asked after the transaction to act on has been chosen.
+    fn admit(&self, series: Series<'_>, lead: Lead, arrival: Arrival) -> Result<(), ResponseError> {
+        let is_current =
+            self.late_requests.lock().admit(series, (lead, None), arrival, Instant::now());
+        is_current.then_some(()).ok_or(ConcurrentTransactions)
     }
 
     async fn state_of(&self, holder: Holder<'_>) -> Result<NameState, ResponseError> {
@@ -118,14 +134,25 @@ impl Transactions {
         (state.owner == holder.owner).then_some(state).ok_or(TransactionalIdAuthorizationFailed)
     }
 
-    /// The holder's open transaction, as its home has it now.
-    pub async fn open_id(&self, holder: Holder<'_>) -> Result<TransactionId, ResponseError> {
+    /// The holder's open transaction, if offsets for a group of `shard` that have come in this way were sent for it.
+    pub async fn meant_by_offsets(
+        &self,
+        holder: Holder<'_>,
+        shard: ShardId,
+        arrival: Arrival,
+    ) -> Result<TransactionId, ResponseError> {
+        let (lead, producer) = (self.lead(shard)?, holder.producer);
         let state = self.state_of(holder).await?;
-        match holder.last(&state) {
-            _ if !holder.is_current(&state) => Err(ProducerFenced),
-            Some((id, Phase::Open)) => Ok(id),
-            _ => Err(InvalidTxnState),
-        }
+        let id = match holder.last(&state) {
+            _ if !holder.is_current(&state) => return Err(ProducerFenced),
+            Some((id, Phase::Open)) => id,
+            _ => return Err(InvalidTxnState),
+        };
+        let (series, aborted) =
+            (Series::Offsets(producer, shard), state.last_aborted.map(|it| (producer, it)));
+        let is_current =
+            self.late_requests.lock().admit(series, (lead, aborted), arrival, Instant::now());
+        is_current.then_some(id).ok_or(CoordinatorLoadInProgress)
     }
 
     /// Gives a name its next holder, once the last one's transaction has been settled.
@@ -135,14 +162,17 @@ impl Transactions {
         fresh_source: u64,
         timeout_ms: u32,
         renews: Option<Producer>,
+        arrival: Arrival,
     ) -> Result<Producer, ResponseError> {
-        self.coordinate(name, async {
+        self.coordinate(name, |lead| async move {
+            self.admit(Series::Registrations(name), lead, arrival)?;
             let state = self
                 .name(name)
                 .register(owner, fresh_source, timeout_ms, renews)
                 .await
                 .map_err(explain)?;
             self.latest.lock().note_next(name, Guess::of(&state), None);
+            self.late_requests.lock().note_new(state.holder, lead, Instant::now());
             Ok(state.holder)
         })
         .await
@@ -152,21 +182,27 @@ impl Transactions {
     pub async fn add(
         &self,
         holder: Holder<'_>,
-        via: Connection,
+        arrival: Arrival,
         tags: &[(Tag, ShardId)],
     ) -> Result<(), ResponseError> {
-        let Holder { name, owner, .. } = holder;
-        self.coordinate(name, async {
+        let Holder { name, owner, producer } = holder;
+        self.coordinate(name, |lead| async move {
             let mut remembered = self.latest.lock().guess(holder).map(|it| it.0);
             loop {
                 let (is_remembered, guess) = match remembered.take() {
                     Some(guess) => (true, guess),
                     None => (false, self.ask_what_to_add_to(holder).await?),
                 };
+                self.admit(Series::Steps(producer), lead, arrival)?;
                 // It may be open even if this fails.
-                self.latest.lock().note_open(name, &guess, via);
+                self.latest.lock().note_open(name, &guess);
                 let home = self.name(name);
-                let open = home.open(owner, guess.id, guess.timeout_ms, tags.to_vec());
+                let open = home.open(
+                    owner,
+                    (guess.id, guess.last_aborted),
+                    guess.timeout_ms,
+                    tags.to_vec(),
+                );
                 match join(self.finish_last(name, None), open).await.1 {
                     Ok(state) => {
                         self.latest.lock().note_shards(name, Guess::of(&state));
@@ -197,25 +233,35 @@ impl Transactions {
     pub async fn end(
         self: &Arc<Self>,
         holder: Holder<'_>,
-        via: Connection,
+        arrival: Arrival,
         commits: bool,
     ) -> Result<(), TransactionError> {
-        self.coordinate(holder.name, async {
+        self.coordinate(holder.name, |lead| async move {
             // Only the home's own state says which transaction is meant. This node may have lost the lead and
             // got it back, and the producer may have gone on elsewhere meanwhile.
-            let may_end = |guess: &Guess| self.latest.lock().may_end(holder.name, guess, via);
+            let admit = || {
+                self.admit(Series::Steps(holder.producer), lead, arrival)
+                    .or(Err(TransactionError::MayBeLate))
+            };
             let guess = self.latest.lock().guess(holder);
-            let mut meant = guess.filter(|(it, is_open)| *is_open && may_end(it)).map(|it| it.0);
+            let mut meant = guess.filter(|(_, is_open)| *is_open).map(|it| it.0);
+            meant.iter().try_for_each(|_| admit())?;
             let mut state = match &meant {
                 Some(guess) => self.conclude(holder, guess, commits).await?,
                 None => self.state_of(holder).await?,
             };
             if let Some((_, Phase::Open)) = holder.last(&state) {
-                let open = meant.insert(Guess::of(&state));
-                if !may_end(open) {
-                    return Err(TransactionError::MayBeLate);
-                }
-                state = self.conclude(holder, open, commits).await?;
+                admit()?;
+                state = self.conclude(holder, meant.insert(Guess::of(&state)), commits).await?;
+            }
+            if let Some(aborted) = state
+                .last_aborted
+                .filter(|&it| meant.as_ref().is_some_and(|meant| meant.id.number == it))
+            {
+                // Whatever follows the abort on its own connection was sent after it.
+                let mut late_requests = self.late_requests.lock();
+                late_requests.note_abort(holder.producer, aborted, Instant::now());
+                late_requests.clear(holder.producer, aborted, arrival.via);
             }
             if let Some((id, Phase::Committing | Phase::Aborting)) = holder.last(&state) {
                 if meant.is_none_or(|it| it.id != id) {
@@ -270,7 +316,8 @@ mod tests {
             shards: Vec::new(),
             may_be_torn: false,
         });
-        let state = NameState { owner: 0, holder, standing, timeout_ms: 1, last };
+        let state =
+            NameState { owner: 0, holder, standing, timeout_ms: 1, last, last_aborted: None };
         [true, false].map(|commits| {
             Holder { name: "", owner: 0, producer: PRODUCER }.verdict(&state, commits).err()
         })

@@ -1,12 +1,14 @@
 //! Kafka's transactions, on [those of the log](tagline_log::transaction).
 //!
 //! A transactional id is a name, whose home is chosen as a group's shard is. Its coordinator is that shard's
-//! leader, and keeps nothing that must outlive it: only which connections may end each open transaction.
+//! leader, and keeps nothing that must outlive it: only which connections may speak for each producer.
 //! Batches are staged by `api/produce`, and a group's offsets wait in `groups/pending`.
 
 mod coordinator;
 mod inspect;
+mod late_requests;
 mod latest;
+mod ownership;
 mod paced_log;
 
 use std::sync::Arc;
@@ -23,11 +25,13 @@ use tokio::time::sleep;
 
 pub use coordinator::{Holder, TransactionError};
 pub use inspect::{STATES, state_name};
-pub use latest::Connection;
+pub use late_requests::{Arrival, Connection};
 
+use crate::broker::LeadTimes;
 use crate::groups::shard_of;
 use crate::headroom::Headroom;
 use crate::{FIRST_SOURCE, Host};
+use late_requests::LateRequests;
 use latest::LatestTransactions;
 use paced_log::PacedLog;
 
@@ -42,6 +46,8 @@ pub struct Transactions {
     log: PacedLog,
     turns: Turns,
     latest: Mutex<LatestTransactions>,
+    lead_times: Arc<LeadTimes>,
+    pub late_requests: Mutex<LateRequests>,
 }
 
 /// Whether the cluster has them. A node that has no catalog yet cannot know that it has not.
@@ -60,9 +66,14 @@ pub fn id_and_epoch(producer: Producer) -> (i64, i16) {
 }
 
 impl Transactions {
-    pub fn start(host: Host, headroom: Arc<Mutex<Headroom>>) -> Arc<Self> {
-        let log = PacedLog { client: host.client.clone(), headroom };
-        let this = Arc::new(Self { host, log, turns: Turns::default(), latest: Mutex::default() });
+    pub fn start(
+        host: Host,
+        headroom: Arc<Mutex<Headroom>>,
+        lead_times: Arc<LeadTimes>,
+    ) -> Arc<Self> {
+        let log = PacedLog { client: host.client.clone(), node: host.node, headroom };
+        let (turns, latest, late_requests) = Default::default();
+        let this = Arc::new(Self { host, log, turns, latest, lead_times, late_requests });
         tokio::spawn(Arc::clone(&this).sweep());
         this
     }

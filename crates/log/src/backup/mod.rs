@@ -37,6 +37,9 @@ pub struct BackupId(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupStep {
     /// Has all but the data path wait. Gives [`Answer::Reached`](crate::Answer::Reached).
+    ///
+    /// A restore would publish a transaction that is committed at the cut, and so have records beyond the cut. So the
+    /// steps that publish one go on, and a home answers *busy*, although the wait has begun, until its own are finished.
     Prepare {
         /// The cut is given up unless it is renewed within this time. At most ten seconds count.
         timeout_ms: u32,

@@ -124,18 +124,28 @@ impl Client {
         self.offer(node, shard, Command::Stage(stage))
     }
 
+    /// Offers an operation to `node`, once. It is refused unless that node leads the shard.
+    pub fn call_once(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Answer, Failure>> + use<> {
+        let answer = self.request(move |task, caller| {
+            task.calls.insert(task.session.call_once(node, shard, operation), caller);
+        });
+        async { answer.await? }
+    }
+
     fn offer(
         &self,
         node: NodeId,
         shard: ShardId,
         command: Command,
     ) -> impl Future<Output = Result<Vec<Result<Published, Refusal>>, Failure>> + use<> {
-        let answer = self.request(move |task, caller| {
-            let call = task.session.call_once(node, shard, command.into());
-            task.calls.insert(call, caller);
-        });
+        let answer = self.call_once(node, shard, command.into());
         async {
-            match answer.await?? {
+            match answer.await? {
                 Answer::Published(fates) => Ok(fates),
                 _ => Err(Failure::Unknown),
             }

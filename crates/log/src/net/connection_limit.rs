@@ -67,6 +67,7 @@ pub struct ConnectionPermit(Arc<Place>);
 
 struct Place {
     id: u64,
+    accepted: std::time::Instant,
     activity: Arc<Activity>,
     connections: Arc<Connections>,
 }
@@ -137,7 +138,8 @@ impl Connections {
         table.open.insert(id, Arc::clone(&activity));
         table.strangers.insert(id, host);
         *table.strangers_by_host.entry(host).or_default() += 1;
-        Some(ConnectionPermit(Arc::new(Place { id, activity, connections: Arc::clone(self) })))
+        let (accepted, connections) = (std::time::Instant::now(), Arc::clone(self));
+        Some(ConnectionPermit(Arc::new(Place { id, accepted, activity, connections })))
     }
 }
 
@@ -176,9 +178,9 @@ impl ConnectionPermit {
         self.0.id
     }
 
-    /// The number that the node's next connection will get.
-    pub fn next_number(&self) -> u64 {
-        self.0.connections.accepted.load(Relaxed)
+    /// When the node accepted it.
+    pub fn accepted(&self) -> std::time::Instant {
+        self.0.accepted
     }
 
     /// Notes that the client has logged in, or need not.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Effect, ShardState};
+use crate::transaction::{HomeStep, SlotStep};
 use crate::{Answer, BackupId, BackupStep, Command, Operation, Refusal, Stamp, Tag, format};
 
 /// A further backup takes the place of the one that would lapse first.
@@ -31,6 +32,7 @@ pub struct Backups {
 #[derive(PartialEq, Serialize, Deserialize)]
 pub struct Backup {
     id: BackupId,
+    /// Zero until the preparation has been answered.
     prepared: Stamp,
     /// By the shard's uptime.
     lapses_at_ms: u64,
@@ -108,7 +110,18 @@ impl Backups {
     /// Whether a command must wait for a cut to be complete. Only those go on whose place in the
     /// order of cause and effect is given by their stamps. The catalog and the consumer groups are
     /// written by the reserved writers of space 0, whose causes are outside their sessions.
-    pub(super) fn delays<B>(&self, command: &Command<B>) -> bool {
+    ///
+    /// Until the cut is set, commits that have been decided are also taken to their end. See [`BackupStep::Prepare`].
+    pub(super) fn delays<B>(&self, command: &Command<B>, format: u32) -> bool {
+        let ends_a_commit = match command {
+            Command::Home(step) => matches!(step.1, HomeStep::Finish(_)),
+            Command::Slot(step) => {
+                !matches!(step.1, SlotStep::Open { .. } | SlotStep::Abort { .. })
+            }
+            _ => false,
+        };
+        let waits_from =
+            if ends_a_commit && format >= 23 { Phase::CutSet } else { Phase::Prepared };
         let goes_on = match command {
             Command::Append(append) => !append.reserved || append.writer.space() != 0,
             Command::Publish(_) | Command::Stage(_) | Command::Advance(_) | Command::Backup(_) => {
@@ -116,7 +129,8 @@ impl Backups {
             }
             _ => false,
         };
-        !goes_on && self.active.iter().any(|backup| backup.phase < Phase::Copying)
+        !goes_on
+            && self.active.iter().any(|backup| (waits_from..Phase::Copying).contains(&backup.phase))
     }
 
     /// Gives up the cuts that the shard has yet to pass, because a publish is about to lie below them. Its
@@ -141,10 +155,9 @@ impl ShardState {
         let (now_ms, last_stamp) = (self.clock.uptime_ms(), self.last_stamp);
         let backup = self.backups.active.iter_mut().find(|backup| backup.id == id);
         let answer = match (step, backup) {
-            (BackupStep::Prepare { .. }, Some(backup)) => Answer::Reached(backup.prepared),
-            (BackupStep::Prepare { timeout_ms }, None) => {
+            (BackupStep::Prepare { timeout_ms }, _) => {
                 let lapses_at_ms = now_ms.saturating_add(timeout_ms.min(MAX_PREPARE_MS).into());
-                Answer::Reached(self.prepare_backup(id, lapses_at_ms))
+                Answer::Reached(self.prepare_backup(id, lapses_at_ms)?)
             }
             (BackupStep::SetCut { prepared, cut }, Some(backup)) if backup.prepared == prepared => {
                 if backup.phase == Phase::Prepared && last_stamp.plus(COMMAND_STAMPS) < cut {
@@ -174,22 +187,31 @@ impl ShardState {
         Ok(answer)
     }
 
-    fn prepare_backup(&mut self, id: BackupId, lapses_at_ms: u64) -> Stamp {
-        let (prepared, active) = (self.next_stamp(), &mut self.backups.active);
-        if active.len() >= MAX_BACKUPS {
-            active.sort_by_key(|backup| backup.lapses_at_ms);
-            active.remove(0);
-        }
-        active.push(Backup {
-            id,
-            prepared,
-            lapses_at_ms,
-            phase: Phase::Prepared,
-            cut: Stamp::ZERO,
-            pinned: BTreeMap::new(),
-            snapshot: None,
+    fn prepare_backup(&mut self, id: BackupId, lapses_at_ms: u64) -> Result<Stamp, Refusal> {
+        let active = &mut self.backups.active;
+        let place = active.iter().position(|backup| backup.id == id).unwrap_or_else(|| {
+            if active.len() >= MAX_BACKUPS {
+                active.sort_by_key(|backup| backup.lapses_at_ms);
+                active.remove(0);
+            }
+            active.push(Backup {
+                id,
+                prepared: Stamp::ZERO,
+                lapses_at_ms,
+                phase: Phase::Prepared,
+                cut: Stamp::ZERO,
+                pinned: BTreeMap::new(),
+                snapshot: None,
+            });
+            active.len() - 1
         });
-        prepared
+        if active[place].prepared == Stamp::ZERO {
+            if self.format >= 23 && self.transactions.is_committing() {
+                return Err(Refusal::Busy);
+            }
+            self.backups.active[place].prepared = self.next_stamp();
+        }
+        Ok(self.backups.active[place].prepared)
     }
 
     /// Forgets the backups that have not been renewed in time.

@@ -290,7 +290,7 @@ impl ShardState {
                 }
                 if command.items().is_some() && self.format >= 21 {
                     self.backups.spoil_cuts_ahead();
-                } else if self.backups.delays(&command) {
+                } else if self.backups.delays(&command, self.format) {
                     outcomes.push(Err(Refusal::Busy));
                     continue;
                 }
@@ -383,7 +383,12 @@ impl ShardState {
                 self.clock.accept(wall_ms);
                 self.clock.skew().map_or(Ok(()), |skew| Err(Refusal::ClockSkew(skew)))?;
             }
-            Command::AcceptLoss(ranges) => self.losses.add(ranges, &self.tags),
+            Command::AcceptLoss(ranges) => {
+                if self.format >= 23 {
+                    self.transactions.doubt_staged(&ranges);
+                }
+                self.losses.add(ranges, &self.tags);
+            }
             Command::DoubtSeals(shards) => {
                 self.doubt_seals(&shards);
                 self.transactions.doubt(&shards, &self.tags, self.clock.uptime_ms());

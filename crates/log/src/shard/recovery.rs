@@ -17,6 +17,7 @@ impl ShardState {
     /// so that it can serve whatever only it has.
     pub fn recover(&mut self, recovery: Recovery, moves: LostMoves, leaving: &[NodeId]) {
         self.begin_term();
+        self.transactions.doubt(&moves.lossy_shards, &self.tags, self.clock.uptime_ms());
         self.make_up_for(moves);
         let (term, index) = (recovery.term, recovery.source.end.index + 1);
         self.lineage.push(TermStart { term, index, id: Some(recovery.source.incarnation as u32) });
@@ -37,12 +38,20 @@ impl ShardState {
         // Tasks and consumers may have read entries that are gone, even if the plan expected to lose
         // none: its operator may have been wrong about a disk.
         self.start_cold();
-        self.transactions.interrupt(self.clock.uptime_ms());
+        // To abort a transaction is itself a loss, if its producer has counted on the commit.
+        if recovery.accepts_loss {
+            self.interrupt_transactions();
+        }
         self.skip_offsets(offset_floor(recovery.at_ms));
         if self.recoveries.len() >= KEPT_RECOVERIES {
             self.recoveries.remove(0);
         }
         self.recoveries.push(recovery);
+    }
+
+    /// Aborts the open transactions and fences their producers, for a recovery that may lose some of their steps or batches.
+    pub fn interrupt_transactions(&mut self) {
+        self.transactions.interrupt(self.clock.uptime_ms());
     }
 
     /// No local tag's next slice gets an offset below `floor`.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_TIMEOUT_MS, Producer, TransactionId};
-use crate::ShardId;
+use crate::{FieldSince, ShardId, VariantSince};
 
 /// A change to a name. Each gives [`Answer::Name`](crate::Answer::Name), as things stand after it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,9 @@ pub enum HomeStep {
     },
     /// Says that all slots of a decided transaction have been published or dropped.
     Finish(TransactionId),
+    /// Gives the name to the second owner, if it is the first one's. An open transaction can then only be ended.
+    #[serde(with = "VariantSince::<23>")]
+    Transfer((u64, u64)),
 }
 
 impl HomeStep {
@@ -59,7 +62,7 @@ impl HomeStep {
                 shards.len() <= usize::from(ShardId::MAX.0) + 1
                     && shards.iter().all(|&shard| shard <= ShardId::MAX)
             }
-            Self::Decide { .. } | Self::Revoke { .. } | Self::Finish(_) => true,
+            Self::Decide { .. } | Self::Revoke { .. } | Self::Finish(_) | Self::Transfer(_) => true,
         }
     }
 }
@@ -77,6 +80,9 @@ pub struct NameState {
     pub timeout_ms: u32,
     /// The last one that was opened or revoked, of this holder or an earlier one.
     pub last: Option<Transaction>,
+    /// The number of the last one that this holder has aborted. It may have given up on some of that one's requests.
+    #[serde(with = "FieldSince::<23>")]
+    pub last_aborted: Option<u64>,
 }
 
 impl NameState {

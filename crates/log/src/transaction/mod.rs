@@ -21,7 +21,7 @@ pub use home::{HomeStep, NameState, Phase, Standing, Transaction};
 pub use slot::{Extent, Piece, SlotFilter, SlotHeader, SlotState, SlotStep, StagedTag};
 pub use staging::{STAGING_SPACE, Stage, StagedBatch};
 
-use crate::ShardId;
+use crate::{ShardId, VariantSince};
 
 /// The longest name, in bytes.
 pub const MAX_NAME_BYTES: usize = 1024;
@@ -110,6 +110,15 @@ pub enum TransactionRefusal {
         MAX_BYTES_PER_OWNER >> 30
     )]
     TooManyBytes,
+    /// The producer has aborted the transaction of this number, and nothing shows that the batch was sent after that.
+    #[error("the batch may be a late one of an aborted transaction; send it again")]
+    #[serde(with = "VariantSince::<23>")]
+    MayBeAborted(u64),
+    /// It would be its transaction's first batch for the tag, and does not follow on from the producer's last. It is
+    /// taken once it is [known to be the first](crate::RetryEvidence::may_begin_midway).
+    #[error("an earlier batch of the transaction may be missing; send that, or this one again")]
+    #[serde(with = "VariantSince::<23>")]
+    MayNotBeFirst(()),
 }
 
 impl From<TransactionRefusal> for crate::Refusal {

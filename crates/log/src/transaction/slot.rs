@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{MAX_NAME_BYTES, MAX_TIMEOUT_MS, TransactionId};
-use crate::{ShardId, Stamp, Tag};
+use crate::{FieldSince, ShardId, Stamp, Tag};
 
 /// A change to a slot. Each gives [`Answer::Slot`](crate::Answer::Slot), as things stand after it.
 ///
@@ -60,6 +60,9 @@ pub struct SlotHeader {
     pub owner: u64,
     /// For how long it may stay open.
     pub timeout_ms: u32,
+    /// See [`NameState::last_aborted`](super::NameState::last_aborted).
+    #[serde(with = "FieldSince::<23>")]
+    pub last_aborted: Option<u64>,
 }
 
 impl SlotHeader {

@@ -11,13 +11,14 @@ use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
 use super::{Producer, TransactionId};
-use crate::{MAX_RECORD_BYTES, ProducerSequence, PublishItem, Tag};
+use crate::{FieldSince, MAX_RECORD_BYTES, ProducerSequence, PublishItem, Tag};
 
 /// The space of all staging tags. A shard gives each slot one, and uses it again once that has ended.
 pub const STAGING_SPACE: u32 = 4;
 const HEADER_BYTES: usize = 28;
 
-/// Batches of one producer, for its open slot on a shard. Each is judged alone, as in a publish.
+/// Batches of one producer, for its open slot on a shard. Each is judged alone, as in a publish, but is taken
+/// for a retry only if that slot has a batch with its numbers and its [checksum](crate::RetryEvidence::checksum).
 ///
 /// The [offset](crate::Published::offset) that a batch is told is the one that it would get if the slot were
 /// published now. It gets a higher one if anything else is stored in its tag first.
@@ -27,6 +28,9 @@ pub struct Stage<B = Bytes> {
     pub(crate) producer: Producer,
     /// Unless it is set, they go to the producer's latest slot.
     pub(crate) number: Option<u64>,
+    /// If it is set, they were not sent for a transaction with a lower number.
+    #[serde(with = "FieldSince::<23>")]
+    pub(crate) not_before: Option<u64>,
     /// The data of each is a whole slice of the staging tag.
     pub(crate) items: Vec<PublishItem<B>>,
 }
@@ -43,12 +47,17 @@ impl Stage {
             slice.put_slice(&item.data);
             item.data = slice.into();
         }
-        Self { owner, producer, number: None, items }
+        Self { owner, producer, number: None, not_before: None, items }
     }
 
     /// Keeps it out of its producer's later transactions, however late it comes.
     pub fn only_in(self, id: TransactionId) -> Self {
         Self { number: Some(id.number), ..self }
+    }
+
+    /// Says that it was not sent for a transaction with a lower number. See [`TransactionRefusal::MayBeAborted`](super::TransactionRefusal::MayBeAborted).
+    pub fn not_before(self, number: u64) -> Self {
+        Self { not_before: Some(number), ..self }
     }
 }
 

@@ -111,15 +111,21 @@ impl Holder<'_> {
         let trial = self.notes.borrow().trials.len();
         self.notes.borrow_mut().trials.push(Trial::new(self.name, id));
         let (mut tags, mut opened) = (self.setting.tags.clone(), Vec::new());
+        let sequences_before = self.sequences.clone();
         tags.shuffle(self.rng);
         for _ in 0..self.rng.random_range(1..=2) {
             let more = tags.split_off(tags.len() - self.rng.random_range(1..=3));
-            name.open(OWNER, id, self.timeout_ms, more.iter().map(|&tag| (tag, tag.anchor())))
-                .await?;
+            name.open(
+                OWNER,
+                (id, None),
+                self.timeout_ms,
+                more.iter().map(|&tag| (tag, tag.anchor())),
+            )
+            .await?;
             opened.extend(more);
             for _ in 0..self.rng.random_range(0..4) {
                 let tag = *opened.choose(self.rng).expect("some are open");
-                self.stage(trial, id.producer, tag).await?;
+                self.stage(trial, id, tag).await?;
             }
         }
         match self.rng.random_range(0..20) {
@@ -132,14 +138,20 @@ impl Holder<'_> {
             }
             _ => {}
         }
-        end(self.link, self.setting, self.notes, trial, self.rng.random_bool(0.75)).await?;
+        let commits = self.rng.random_bool(0.75);
+        end(self.link, self.setting, self.notes, trial, commits).await?;
+        // Kafka's clients give the numbers of batches that they have aborted to the next ones.
+        if !commits && trial.is_multiple_of(2) {
+            self.sequences = sequences_before;
+        }
         if self.rng.random() { name.finish(id).await } else { Ok(()) }
     }
 
     /// Stages some batches in one command, and now and then repeats that.
-    async fn stage(&mut self, trial: usize, producer: Producer, tag: Tag) -> Result<(), Failure> {
+    async fn stage(&mut self, trial: usize, id: TransactionId, tag: Tag) -> Result<(), Failure> {
+        let producer = id.producer;
         let first_label = self.notes.borrow().trials[trial].batches.len();
-        let items =
+        let mut items =
             Vec::from_iter((first_label..first_label + self.rng.random_range(1..=3)).map(|nth| {
                 let (count, next) =
                     (self.rng.random_range(1..4), self.sequences.entry(tag).or_default());
@@ -162,7 +174,9 @@ impl Holder<'_> {
                     Label { trial, nth }.encode(self.rng.random_range(0..300)),
                 )
             }));
-        let command = Command::Stage(Stage::new(OWNER, producer, items));
+        // All earlier batches have been answered.
+        items[0].parts[0].evidence.may_begin_midway = true;
+        let command = Command::Stage(Stage::new(OWNER, producer, items).only_in(id));
         for _ in 0..self.rng.random_range(1..=2) {
             let Answer::Published(fates) =
                 self.link.call(tag.anchor(), command.clone().into()).await?

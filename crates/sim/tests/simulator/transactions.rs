@@ -110,7 +110,7 @@ impl Stage {
             let id =
                 name(&link, text).register(0, source, timeout_ms, None).await.unwrap().next_id();
             name(&link, text)
-                .open(0, id, timeout_ms, tags.iter().map(|&tag| (tag, tag.anchor())))
+                .open(0, (id, None), timeout_ms, tags.iter().map(|&tag| (tag, tag.anchor())))
                 .await
                 .unwrap();
             for &tag in tags {
@@ -242,7 +242,9 @@ fn a_small_transaction_takes_four_rounds() {
         let id = name(&link, "a").register(0, 1, 60_000, None).await.unwrap().next_id();
         let (log, began) = (Delayed(&link, |_| ms(500)), link.now());
         let name = Name::new(Settler::new(&log, 1), HOME, "a");
-        name.open(0, id, 60_000, [LEFT, RIGHT].map(|tag| (tag, tag.anchor()))).await.unwrap();
+        name.open(0, (id, None), 60_000, [LEFT, RIGHT].map(|tag| (tag, tag.anchor())))
+            .await
+            .unwrap();
         futures::try_join!(stage_batch(&log, id, LEFT), stage_batch(&log, id, RIGHT)).unwrap();
         assert_eq!(name.end(0, id, true, &SHARDS).await, Ok(Outcome::Committed));
         link.now() - began
@@ -260,7 +262,9 @@ fn a_transaction_whose_slot_has_timed_out_before_its_home_heard_of_it_cannot_ope
             Operation::Command(Command::Home(_)) => ms(4000),
             _ => Duration::ZERO,
         });
-        Name::new(Settler::new(&log, 1), HOME, "a").open(0, id, 1000, [(LEFT, LEFT.anchor())]).await
+        Name::new(Settler::new(&log, 1), HOME, "a")
+            .open(0, (id, None), 1000, [(LEFT, LEFT.anchor())])
+            .await
     });
     assert_eq!(opened, Err(Failure::Refused(TransactionRefusal::NotOpen.into())));
     stage.wait_until_settled();
@@ -280,7 +284,7 @@ fn an_outage_of_the_home_that_outlasts_the_timeout_fences_no_producer() {
             _ => Duration::ZERO,
         });
         let second = TransactionId { number: first.number + 1, ..first };
-        Name::new(Settler::new(&log, 1), HOME, "a").open(0, second, 2000, tags).await
+        Name::new(Settler::new(&log, 1), HOME, "a").open(0, (second, None), 2000, tags).await
     });
     stage.run_for(ms(10_000));
     stage.kill(client);
@@ -289,7 +293,10 @@ fn an_outage_of_the_home_that_outlasts_the_timeout_fences_no_producer() {
 
     let next = stage.run_task(async move |link| {
         let id = name(&link, "a").state().await.unwrap().unwrap().next_id();
-        name(&link, "a").open(0, id, 2000, tags).await.expect("its holder is still current");
+        name(&link, "a")
+            .open(0, (id, None), 2000, tags)
+            .await
+            .expect("its holder is still current");
         stage_batch(&link, id, RIGHT).await.unwrap();
         id
     });
@@ -325,6 +332,22 @@ fn on_full_disks_a_commit_still_has_room_for_its_copy_and_an_abort_frees_room() 
         assert_eq!(stage.published(LEFT), if commits { staged } else { 0 });
         stage.wait_for("producers to be served", |it| is_taken(it, user, bulk(1)));
     }
+}
+
+#[test]
+fn on_full_disks_a_transaction_may_bring_the_input_that_a_job_waits_for() {
+    const INPUT: Tag = Tag::local(ShardId(1), 201, 0);
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 2, replicas: 3 }, None);
+    NODES[..3].iter().for_each(|&node| stage.disk(node).set_capacity(SMALL_BYTES));
+    let (filler, id) =
+        (stage.prepare("a", 600_000, &[LEFT]), stage.prepare("b", 600_000, &[INPUT]));
+    fill_disks(&mut stage, filler);
+    let item = PublishItem { is_input: true, ..PublishItem::new(INPUT, 1, None, "click".into()) };
+    let command = Command::Stage(Staging::new(0, id.producer, vec![item]));
+    let answer = stage.run_task(async |link| link.call(INPUT.anchor(), command.into()).await);
+    assert!(matches!(&answer, Ok(Answer::Published(fates)) if fates[0].is_ok()), "{answer:?}");
+    stage.end("b", id, true);
+    assert_eq!(stage.published(INPUT), 2);
 }
 
 /// Shard 2 goes back to its replica on node 3, which was cut off from it before the second batch.

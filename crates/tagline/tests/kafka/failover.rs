@@ -29,7 +29,7 @@ fn leader(cluster: &Cluster) -> [Process; 1] {
 ///
 /// A node that has only just restarted may not vote until it has heard from the frozen one. If the
 /// cluster says that this is why nobody takes over, the leader is let answer and is frozen again.
-fn depose(cluster: &Cluster, leader: usize) -> usize {
+pub fn depose(cluster: &Cluster, leader: usize) -> usize {
     let (process, witness) = (cluster.processes()[leader], (leader + 1) % 3);
     freeze(process);
     let overdue = Instant::now() + Duration::from_secs(3);

@@ -7,7 +7,7 @@ use tagline_batch::{BatchBuilder, Compression, Producer, set_leader_epoch};
 use crate::harness::{Cluster, persist};
 use crate::wire::*;
 
-fn connect_as(cluster: &Cluster, software: &'static str) -> Wire {
+pub fn connect_as(cluster: &Cluster, software: &'static str) -> Wire {
     let mut wire = cluster.leader();
     let hello = ApiVersionsRequest::default().with_client_software_name(software.into());
     wire.send_frame(&encode(3, &hello).unwrap()).unwrap();

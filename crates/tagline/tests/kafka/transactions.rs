@@ -1,5 +1,7 @@
 //! Transactions, request by request.
 
+mod unruly_clients;
+
 use std::thread;
 
 use kafka_protocol::ResponseError::*;
@@ -300,6 +302,66 @@ fn a_commit_that_comes_late_on_an_old_connection_does_not_end_the_next_transacti
     );
     cluster.end(teller, false).unwrap();
     assert_eq!(cluster.read_all(), rows(0, &["a"]));
+}
+
+#[test]
+fn a_coordinator_that_wakes_from_a_pause_does_not_fence_a_producer_with_its_old_request() {
+    let cluster = Cluster::start(&[]);
+    let paused = cluster.leader_index();
+    let names = Vec::from_iter((0..50).map(|it| &*format!("teller-{it}").leak()));
+    let mut old = Vec::from_iter(names.iter().map(|_| cluster.connect(paused)));
+    for (wire, name) in old.iter_mut().zip(&names) {
+        persist(|| Teller::new(wire, name, LONG_MS));
+    }
+    let (process, successor) =
+        (cluster.processes()[paused], crate::failover::depose(&cluster, paused));
+    let mut tellers = Vec::new();
+    for (wire, name) in old.iter_mut().zip(&names) {
+        wire.send(&init_request(name, LONG_MS)).unwrap();
+        let mut teller = persist(|| Teller::new(&mut cluster.connect(successor), name, LONG_MS));
+        persist(|| teller.write(&mut cluster.connect(successor), "a"));
+        tellers.push(teller);
+    }
+    process.resume().unwrap();
+    old.iter_mut().for_each(|wire| _ = wire.receive::<InitProducerIdRequest>());
+    assert!(tellers.into_iter().all(|teller| cluster.end(teller, true).is_ok()));
+}
+
+#[test]
+fn a_client_that_never_repeats_its_commit_can_make_it_on_an_old_connection_after_a_failover() {
+    let cluster = Cluster::start(&[]);
+    let (mut teller, paused) = (cluster.teller("teller", LONG_MS), cluster.leader_index());
+    let mut old = [0, 1, 2].map(|it| cluster.connect(it));
+    cluster.with_leader(|wire| teller.write(wire, "a"));
+    let (process, successor) =
+        (cluster.processes()[paused], crate::failover::depose(&cluster, paused));
+    persist(|| match old[successor].call_version(1, &teller.end_request(true)) {
+        Ok(answer) => outcome(answer.error_code, ()),
+        Err(_) => panic!("the node has hung up"),
+    });
+    process.resume().unwrap();
+    assert_eq!(cluster.read_all(), rows(0, &["a"]));
+}
+
+#[test]
+fn an_abort_of_librdkafka_succeeds_if_its_transaction_never_opened() {
+    let cluster = Cluster::start(&[]);
+    let mut teller = cluster.teller("teller", LONG_MS);
+    cluster.with_leader(|wire| teller.write(wire, "a"));
+    cluster.end(teller, true).unwrap();
+    persist(|| teller.end(&mut crate::renumbering::connect_as(&cluster, "librdkafka"), false));
+    assert_eq!(cluster.read_all(), rows(0, &["a"]));
+}
+
+#[test]
+fn offsets_that_are_deleted_just_after_their_commit_stay_deleted() {
+    let cluster = Cluster::start(&[]);
+    let teller = cluster.teller("teller", LONG_MS);
+    cluster.with_leader(|wire| teller.send_offset(wire, OUTSIDER, 7));
+    cluster.end(teller, true).unwrap();
+    let request = DeleteGroupsRequest::default().with_groups_names(vec![group()]);
+    cluster.with_leader(|wire| outcome(wire.call_version(2, &request)?.results[0].error_code, ()));
+    assert_eq!(cluster.stable_offset(), Ok(-1));
 }
 
 #[test]

@@ -304,3 +304,19 @@ fn a_transactional_id_needs_the_write_right_on_its_name_and_belongs_to_one_user(
         [denied, 0]
     );
 }
+
+#[test]
+fn an_administrator_can_fence_any_transactional_id_and_does_not_become_its_owner() {
+    let rig = Harness::start(1, 0);
+    let init = |user, name: &'static str| {
+        let request = InitProducerIdRequest::default().with_transaction_timeout_ms(60_000);
+        let request = request.with_transactional_id(Some(TransactionalId(name.into())));
+        let answer = call(&mut session(&rig, user), 4, &request).unwrap();
+        (answer.error_code, answer.producer_epoch)
+    };
+    eventually("ann has an id", || init("ann", "ads.used").0 == 0);
+    let first = init("ann", "ads.used").1;
+    assert_eq!(["root", "ann"].map(|it| init(it, "ads.used")), [(0, first + 1), (0, first + 2)]);
+    eventually("root has fenced an unused id", || init("root", "ads.unused").0 == 0);
+    assert_eq!(init("ann", "ads.unused").0, 0);
+}

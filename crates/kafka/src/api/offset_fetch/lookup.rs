@@ -40,8 +40,7 @@ impl<'a> Lookup<'a> {
         group: &'a str,
         wanted: Option<&'a Wanted>,
     ) -> Result<Self, ResponseError> {
-        let coordinator_handle = call.caller.coordinator_handle(group)?;
-        call.broker.offset_settler(&coordinator_handle).catch_up(Some(group)).await?;
+        let coordinator_handle = call.caller.settled_coordinator(group).await?;
         let spaces = spaces_to_check(call, &coordinator_handle, group, wanted)?;
         let doubted = doubted_spaces(call, group, spaces).await?;
         let bytes = coordinator_handle.hastily(|coordinator, _| match wanted {

@@ -22,6 +22,7 @@ use uuid::Uuid;
 
 use self::lookup::{Lookup, Offsets, Wanted};
 use super::{RequestContext, code_of};
+use crate::error::CloseReason;
 use crate::leader_epoch::NO_EPOCH;
 use crate::response_budget::COPY_PATIENCE;
 
@@ -46,7 +47,10 @@ struct Question {
     unknown: BTreeSet<Uuid>,
 }
 
-pub async fn serve(call: &RequestContext<'_>, request: OffsetFetchRequest) -> OffsetFetchResponse {
+pub async fn serve(
+    call: &RequestContext<'_>,
+    request: OffsetFetchRequest,
+) -> Result<OffsetFetchResponse, CloseReason> {
     let requires_stable = request.require_stable;
     let questions = questions_in(call, request);
     let mut begun = Vec::new();
@@ -76,10 +80,15 @@ pub async fn serve(call: &RequestContext<'_>, request: OffsetFetchRequest) -> Of
         groups.extend(join_all(answers).await);
         tokio::task::coop::consume_budget().await;
     }
-    match call.version() {
+    // After that error, a member of librdkafka never asks again, and so never starts. After a lost connection it does.
+    let has_moved = groups.iter().any(|it| it.error_code == ResponseError::NotCoordinator.code());
+    if has_moved && call.caller.library.lock().is_librdkafka() {
+        return Err(CloseReason::CoordinatorMoved);
+    }
+    Ok(match call.version() {
         GROUPS_VERSION.. => OffsetFetchResponse::default().with_groups(groups),
         _ => about_one_group(groups.remove(0)),
-    }
+    })
 }
 
 fn questions_in(call: &RequestContext<'_>, request: OffsetFetchRequest) -> Vec<Question> {

@@ -34,7 +34,10 @@ pub fn explain(failure: Failure) -> ApiError {
             | Refusal::SendSingly
             | Refusal::ClockSkew(_)
             | Refusal::AheadOfLog(_)
-            | Refusal::NoRoom(ShardLimit::Producers),
+            | Refusal::NoRoom(ShardLimit::Producers)
+            | Refusal::Transaction(
+                TransactionRefusal::MayBeAborted(_) | TransactionRefusal::MayNotBeFirst(()),
+            ),
         ) => NotEnoughReplicas,
         // Clients take this for success.
         Failure::Refused(Refusal::AlreadyStored) => DuplicateSequenceNumber,

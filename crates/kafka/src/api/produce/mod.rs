@@ -5,6 +5,7 @@
 //! recognised by the log, not here.
 
 mod answers;
+mod doubted_batches;
 mod errors;
 mod keyless_records;
 mod packer;
@@ -25,13 +26,14 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use self::answers::Answers;
+pub(super) use self::doubted_batches::DoubtedBatches;
 use self::packer::{Packer, Parcel, Places};
 use self::request::Request;
 pub(super) use self::request::TOPIC_ID_VERSION;
 use super::{Answer, ApiError, ClientContext, MAX_PRODUCE_BYTES, MAX_WIDTH, leader_hints, millis};
 use crate::accumulator::{AppendResult, Submission};
-use crate::compat::CLIENT_WINDOW;
 use crate::compat::sequence_errors::{ErrorContext, SequenceErrors};
+use crate::compat::{CLIENT_WINDOW, Library};
 use crate::error::CloseReason;
 use crate::headroom::WriteTurns;
 use crate::rope::Rope;
@@ -81,6 +83,8 @@ pub async fn start<'a>(
         sent
     };
     let (deadline, library) = (Instant::now() + timeout, *caller.library.lock());
+    // KafkaJS repeats a request that has timed out on the same connection, so only a new one shows that it is alive.
+    let keeps_connections = library == Library::Other && request.has_version_of_kafkajs();
     let host = &caller.broker.host;
     let (moves, nodes) = {
         let catalog = host.catalog.borrow();
@@ -93,6 +97,9 @@ pub async fn start<'a>(
         // The least urgent batches are stored last, so waiting for those first takes one wake-up.
         for (places, fates) in sent.into_iter().rev() {
             let fates = timeout_at(deadline, fates).await.unwrap_or(Err(Failure::Unknown));
+            if is_transactional && keeps_connections && staging::may_be_aborted(&fates) {
+                return Err(CloseReason::MayBeLate);
+            }
             report(caller, &mut answers, places, fates);
         }
         drop(producing);
@@ -102,7 +109,7 @@ pub async fn start<'a>(
         };
         errors.amend(
             answers.by_topic(),
-            ErrorContext { leading: &host.leading.borrow(), moves, library },
+            ErrorContext { leading: &host.leading.borrow(), moves, library, is_transactional },
         );
         _ = to_next.send(errors);
         if acks == 0 {

@@ -79,7 +79,7 @@ impl<'a, 'f> Packer<'a, 'f> {
         }
         let pipeline = || caller.settled.lock().pipeline();
         let sender = match request.is_transactional {
-            true => Sender::transactional(*library),
+            true => Sender::transactional(*library, caller.broker.host.catalog.borrow().format()),
             false => Sender::new(*library, request.has_version_of_kafkajs(), pipeline),
         };
         let validator = Validator { sender, owner: caller.user(), ..Validator::default() };

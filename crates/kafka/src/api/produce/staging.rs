@@ -1,17 +1,18 @@
 //! Sending a transaction's batches to its slots. They are not merged with other producers', so they pass
 //! the accumulator by. Each is sent once, in order, and a retry is its producer's business.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use tagline_log::transaction::{Producer, Stage};
-use tagline_log::{Failure, PublishItem};
-use tokio::time::Instant;
+use tagline_log::transaction::{Producer, Stage, TransactionRefusal};
+use tagline_log::{Client, Failure, PublishItem, Refusal, ShardId};
 
 use super::packer::{Parcel, Places};
 use super::{Fates, MAX_BATCH_BYTES};
-use crate::accumulator::ProducedBatch;
+use crate::accumulator::{AppendResult, ProducedBatch};
 use crate::api::ClientContext;
 use crate::headroom::WriteTurns;
 
@@ -20,25 +21,71 @@ pub async fn submit(
     parcels: Vec<Parcel>,
     timeout: Duration,
 ) -> Vec<(Places, BoxFuture<'static, Fates>)> {
-    let (broker, mut turns) = (caller.broker, WriteTurns::new(Instant::now().into_std(), timeout));
-    let (client, mut sent) = (broker.host.client.with_patience(timeout), Vec::new());
+    let mut turns =
+        (!caller.feeds_job.load(Relaxed)).then(|| WriteTurns::new(Instant::now(), timeout));
+    let (client, mut sent) = (caller.broker.host.client.with_patience(timeout), Vec::new());
     for Parcel { shard, batches, places, .. } in parcels {
         let mut calls = Vec::new();
         for (producer, items) in commands(&batches) {
-            turns.wait(&broker.headroom, items.iter().map(|it| it.data.len()).sum()).await;
-            let count = items.len();
-            let fates =
-                client.stage(broker.host.node, shard, Stage::new(caller.user(), producer, items));
-            calls.push(fates.map(move |fates| match fates {
-                Ok(fates) => Vec::from_iter(
-                    fates.into_iter().map(|it| it.map(|at| at.offset).map_err(Failure::from)),
-                ),
-                Err(failure) => vec![Err(failure); count],
-            }));
+            if let Some(turns) = &mut turns {
+                let bytes = items.iter().map(|it| it.data.len()).sum();
+                turns.wait(&caller.broker.headroom, bytes).await;
+            }
+            calls.push(stage(caller, &client, shard, producer, items));
         }
         sent.push((places, join_all(calls).map(|fates| Ok(fates.concat())).boxed()));
     }
     sent
+}
+
+/// Whether the log has refused a batch because its connection is older than an abort.
+pub fn may_be_aborted(fates: &Fates) -> bool {
+    fates.iter().flatten().any(|fate| {
+        matches!(
+            fate,
+            Err(Failure::Refused(Refusal::Transaction(TransactionRefusal::MayBeAborted(_))))
+        )
+    })
+}
+
+/// Offers the items with all that shows them to be of the open transaction, and notes the log's doubts.
+fn stage(
+    caller: &ClientContext<'_>,
+    client: &Client,
+    shard: ShardId,
+    producer: Producer,
+    mut items: Vec<PublishItem>,
+) -> impl Future<Output = Vec<AppendResult>> + use<> {
+    let (transactions, doubted) =
+        (Arc::clone(&caller.broker.transactions), Arc::clone(&caller.doubted_batches));
+    let (via, parts) = (caller.via(), Vec::from_iter(items.iter().map(|it| (it.tag, it.parts[0]))));
+    for item in &mut items {
+        let doubt = doubted.lock().resolve(item.tag, item.parts[0]);
+        item.parts[0].evidence.may_begin_midway = doubt.is_some();
+        if let Some(number) = doubt.and_then(|it| it.aborted) {
+            transactions.late_requests.lock().clear(producer, number, via);
+        }
+    }
+    let mut stage = Stage::new(caller.user(), producer, items);
+    // Batches have checksums from format 23 on.
+    if parts[0].1.evidence.checksum.is_some() {
+        stage = stage.not_before(transactions.late_requests.lock().not_before(producer, via));
+    }
+    client.stage(caller.broker.host.node, shard, stage).map(move |fates| {
+        let fates = match fates {
+            Ok(fates) => fates,
+            Err(failure) => return vec![Err(failure); parts.len()],
+        };
+        for (&(tag, part), refusal) in
+            parts.iter().zip(&fates).filter_map(|it| Some((it.0, it.1.err()?)))
+        {
+            if let Refusal::Transaction(TransactionRefusal::MayBeAborted(number)) = refusal {
+                transactions.late_requests.lock().note_abort(producer, number, Instant::now());
+            }
+            doubted.lock().note(tag, part, refusal);
+        }
+        Vec::from_iter(fates.into_iter().map(|it| it.map(|at| at.offset).map_err(Failure::from)))
+    })
 }
 
 /// Splits batches into runs of one producer that fit in a command.

@@ -14,6 +14,7 @@ mod eviction;
 mod moved;
 mod quotas;
 mod retry_filter;
+mod staged;
 mod window;
 
 #[cfg(test)]
@@ -31,7 +32,7 @@ use quotas::{Key, QuotaLeft, Quotas, Usage};
 use window::{CHUNK_WINDOWS, Summary, Window};
 
 pub(super) use moved::MovedProducers;
-pub(super) use window::Verdict;
+pub(super) use window::{BATCHES, MAX_SEQUENCE, Verdict};
 
 /// An active producer takes about as much memory as this many windows, besides its own.
 const WINDOWS_PER_PRODUCER: usize = 3;
@@ -294,17 +295,20 @@ impl Producers {
             return window.check(part, time_ms);
         }
         let key = key_of(part);
-        let room = self.room(key.0);
-        let is_known = self.active.contains_key(&key) || self.summarised.contains_key(&key);
-        let fits = room.for_pair && (is_known || room.for_producer);
         match (self.doubt_ms(key), part.serial.first) {
             (Some(doubt_ms), _) if time_ms <= doubt_ms => Err(Refusal::MayBeStored),
-            _ if !fits => Err(Refusal::NoRoom(ShardLimit::Producers)),
+            _ if !self.fits_new_window(key) => Err(Refusal::NoRoom(ShardLimit::Producers)),
             (_, 0) => Ok(Verdict::New),
             (Some(_), _) => Err(Refusal::UnknownProducer),
             (None, _) if part.evidence.may_begin_midway => Ok(Verdict::New),
             (None, _) => Err(Refusal::OutOfOrder),
         }
+    }
+
+    fn fits_new_window(&self, key: Key) -> bool {
+        let room = self.room(key.0);
+        let is_known = self.active.contains_key(&key) || self.summarised.contains_key(&key);
+        room.for_pair && (is_known || room.for_producer)
     }
 
     fn room(&self, owner: u64) -> QuotaLeft {

@@ -13,9 +13,9 @@ use crate::{
 };
 
 /// An idempotent Kafka producer has at most this many batches of a partition in flight to one node.
-pub(super) const BATCHES: usize = 5;
+pub(in crate::shard) const BATCHES: usize = 5;
 /// Sequence numbers wrap to zero after this.
-const MAX_SEQUENCE: u32 = i32::MAX as u32;
+pub(in crate::shard) const MAX_SEQUENCE: u32 = i32::MAX as u32;
 /// Half of all sequence numbers, so that one that is ahead never passes for one that is behind.
 const MAX_STORED: u32 = 1 << 30;
 /// Reading or changing one window of a summary decodes at most this many.
@@ -32,7 +32,7 @@ pub(in crate::shard) enum Verdict {
 pub(super) struct Window {
     pub epoch: u16,
     /// The sequence number that the next batch must start with.
-    next: u32,
+    pub next: u32,
     /// So many sequence numbers just before `next` are known to be stored.
     stored: u32,
     /// No batch that was stored, in any epoch, declared a later time.
@@ -98,6 +98,12 @@ impl Window {
         only_batch: None,
         unsure_until_ms: 0,
     };
+
+    /// One that knows only where a part ends, and so takes nothing for a retry.
+    pub fn after(ProducerBatch { serial, count, .. }: ProducerBatch) -> Self {
+        let next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
+        Self { epoch: serial.epoch, next, ..Self::EMPTY }
+    }
 
     pub fn check(&self, part: ProducerBatch, time_ms: u64) -> Result<Verdict, Refusal> {
         match self.check_numbers(part, time_ms) {

@@ -2,13 +2,11 @@
 
 use super::SETTLER_PATIENCE_MS;
 use super::slot::{Slot, SlotPhase};
-use crate::shard::producers::Verdict;
 use crate::shard::{Effects, ShardState, Tags};
 use crate::transaction::{
-    HomeStep, NameState, SlotHeader, SlotState, SlotStep, Stage, StagedBatch, TransactionId,
-    TransactionRefusal,
+    HomeStep, NameState, SlotHeader, SlotState, SlotStep, StagedBatch, TransactionId,
 };
-use crate::{PublishItem, Published, Refusal, Tag};
+use crate::{PublishItem, Refusal, Tag};
 
 impl ShardState {
     pub(in crate::shard) fn step_name(
@@ -16,60 +14,8 @@ impl ShardState {
         name: &str,
         step: HomeStep,
     ) -> Result<Option<NameState>, Refusal> {
-        self.transactions.names.step(name, step, &self.clock)?;
+        self.transactions.names.step(name, step, &self.clock, self.format)?;
         Ok(self.transactions.name(name).cloned())
-    }
-
-    /// All that could be said against a batch is said here, because publishing it cannot be refused.
-    pub(in crate::shard) fn stage<'a>(
-        &mut self,
-        Stage { owner, producer, number, items }: Stage<&'a [u8]>,
-        effects: &mut Effects<'a>,
-    ) -> Vec<Result<Published, Refusal>> {
-        let bytes = items.iter().map(|item| item.data.len() as u64).sum();
-        let open = self.transactions.slots.find_open(owner, producer, bytes);
-        let is_meant = |id: &TransactionId| number.is_none_or(|it| it == id.number);
-        let (mut producers, now_ms) = (std::mem::take(&mut self.producers), self.clock.uptime_ms());
-        let stage = |item: PublishItem<&'a [u8]>| {
-            producers.limit_windows(self.tags.retired());
-            let has_tag = |&id: &_| {
-                self.transactions.slots.get(id).is_some_and(|it| it.shares.contains_key(&item.tag))
-            };
-            let id = open.and_then(|id| {
-                Some(id).filter(is_meant).filter(has_tag).ok_or(TransactionRefusal::NotOpen.into())
-            });
-            let mut settle = |verdict| {
-                let verdict =
-                    if let Ok(Verdict::Repeat(_)) = verdict { verdict } else { id.and(verdict) };
-                self.settle_by(&item, verdict, |shard| {
-                    shard.store_staged(id.expect("the verdict says so"), item.data, effects)
-                })
-            };
-            match item.parts.first() {
-                Some(&part) => producers.judge(
-                    (item.tag, part, item.plausible_ms.unwrap_or(item.time_ms)),
-                    now_ms,
-                    settle,
-                ),
-                None => settle(Ok(Verdict::New)),
-            }
-        };
-        let fates = items.into_iter().map(stage).collect();
-        self.producers = producers;
-        fates
-    }
-
-    fn store_staged<'a>(
-        &mut self,
-        id: TransactionId,
-        slice: &'a [u8],
-        effects: &mut Effects<'a>,
-    ) -> Published {
-        let batch = StagedBatch::parse(slice).expect("the command was vetted");
-        self.begin_record();
-        let (staging, staged_before) = self.transactions.slots.stage(id, batch, self.last_stamp);
-        let logged_ms = self.store(staging, 1, 0, slice, effects).logged_ms;
-        Published { offset: self.tags.end_offset(batch.tag) + staged_before, logged_ms }
     }
 
     pub(in crate::shard) fn step_slot<'a>(

@@ -2,8 +2,10 @@
 
 mod apply;
 mod names;
+mod numbering;
 mod slot;
 mod slots;
+mod staging;
 
 #[cfg(test)]
 mod tests;
@@ -11,8 +13,10 @@ mod tests;
 use serde::{Deserialize, Serialize};
 
 use super::Tags;
-use crate::transaction::{NameState, Overdue, SlotFilter, SlotState, StagedTag, TransactionId};
-use crate::{ShardId, Spaces, Tag};
+use crate::transaction::{
+    NameState, Overdue, OverdueReason, Phase, SlotFilter, SlotState, StagedTag, TransactionId,
+};
+use crate::{ShardId, SliceRange, Spaces, Tag};
 use names::Names;
 use slots::Slots;
 
@@ -55,7 +59,7 @@ impl Transactions {
     }
 
     /// See [`Query::Overdue`](crate::Query::Overdue). If there are too many, each answer begins at another
-    /// place, so that those which wait for a shard that is down cannot hide the rest.
+    /// place, so that those which wait for a shard that is down cannot hide the rest. Those that have just timed out come first.
     pub fn overdue(&self, shard: ShardId, uptime_ms: u64) -> Vec<Overdue> {
         let mut all = Vec::from_iter(
             self.names.overdue(shard, uptime_ms).chain(self.slots.overdue(uptime_ms)),
@@ -63,6 +67,11 @@ impl Transactions {
         if all.len() > MAX_LISTED {
             let start = (uptime_ms % all.len() as u64) as usize;
             all.rotate_left(start);
+            let is_open = |it: &Overdue| {
+                let last = self.names.get(&it.name).and_then(|state| state.transaction(it.id));
+                it.reason == OverdueReason::Home && last.is_some_and(|it| it.phase == Phase::Open)
+            };
+            all.sort_by_cached_key(|it| !is_open(it));
             all.truncate(MAX_LISTED);
         }
         all
@@ -100,13 +109,23 @@ impl Transactions {
     /// Other shards are about to be recovered, and may lose batches that they have acknowledged.
     pub(super) fn doubt(&mut self, lossy: &[ShardId], tags: &Tags, uptime_ms: u64) {
         self.names.doubt(lossy, uptime_ms);
-        self.slots.doubt(|tag| tags.moved(tag).is_some_and(|it| lossy.contains(&it.to)));
+        self.slots.doubt(|tag, _| tags.moved(tag).is_some_and(|it| lossy.contains(&it.to)));
+    }
+
+    /// These slices are being given up, so the open transactions that have staged them can no longer be whole.
+    pub(super) fn doubt_staged(&mut self, lost: &[SliceRange]) {
+        self.slots.doubt(|_, share| lost.iter().any(|range| share.may_lie_in(range)));
+    }
+
+    /// Whether a transaction of this home is committed, and may not be published everywhere yet.
+    pub(super) fn is_committing(&self) -> bool {
+        self.names.is_committing()
     }
 
     /// This shard is being restored or recovered. What is committed goes on, and the rest is aborted.
     pub(super) fn interrupt(&mut self, uptime_ms: u64) {
         self.names.void_all(uptime_ms);
-        self.slots.doubt(|_| true);
+        self.slots.doubt(|_, _| true);
     }
 
     pub(super) fn is_sound(&self, shard: ShardId) -> bool {

@@ -61,10 +61,23 @@ impl Names {
         self.busy.len()
     }
 
-    pub fn step(&mut self, name: &str, step: HomeStep, clock: &Clock) -> Result<(), Refusal> {
+    pub fn is_committing(&self) -> bool {
+        self.busy
+            .values()
+            .filter_map(|it| it.state.unfinished())
+            .any(|it| it.phase == Phase::Committing)
+    }
+
+    pub fn step(
+        &mut self,
+        name: &str,
+        step: HomeStep,
+        clock: &Clock,
+        format: u32,
+    ) -> Result<(), Refusal> {
         let now_ms = clock.uptime_ms();
         let mut entry = self.take(name);
-        let outcome = self.apply(&mut entry, step, clock);
+        let outcome = self.apply(&mut entry, step, clock, format);
         if let Some(entry) = entry {
             let used_ms = if outcome.is_ok() { now_ms } else { entry.used_ms };
             self.put(name.into(), Entry { used_ms, ..entry });
@@ -77,6 +90,7 @@ impl Names {
         entry: &mut Option<Entry>,
         step: HomeStep,
         clock: &Clock,
+        format: u32,
     ) -> Result<(), Refusal> {
         let now_ms = clock.uptime_ms();
         if let HomeStep::Register { owner, .. }
@@ -94,7 +108,14 @@ impl Names {
             (HomeStep::Register { owner, fresh_source, timeout_ms, renews }, unknown @ None) => {
                 let (holder, standing) =
                     (Producer { source: fresh_source, epoch: 0 }, Standing::Current);
-                let state = NameState { owner, holder, standing, timeout_ms, last: None };
+                let state = NameState {
+                    owner,
+                    holder,
+                    standing,
+                    timeout_ms,
+                    last: None,
+                    last_aborted: None,
+                };
                 *unknown =
                     Some(Entry { state, registration: (fresh_source, renews), used_ms: now_ms });
             }
@@ -103,12 +124,10 @@ impl Names {
                 self.open(state, id, shards, clock)?;
             }
             (HomeStep::Decide { id, commits, .. }, Some(Entry { state, .. })) => {
-                if state.transaction(id).is_some() {
-                    decide(
-                        state,
-                        if commits { Phase::Committing } else { Phase::Aborting },
-                        now_ms,
-                    );
+                let phase = if commits { Phase::Committing } else { Phase::Aborting };
+                let is_decided = state.transaction(id).is_some() && decide(state, phase, now_ms);
+                if is_decided && !commits && format >= 23 {
+                    state.last_aborted = Some(id.number);
                 }
             }
             (HomeStep::Revoke { id, only_if_overdue }, Some(Entry { state, .. })) => {
@@ -138,6 +157,11 @@ impl Names {
                         _ => return Ok(()),
                     };
                     last.shards = Vec::new();
+                }
+            }
+            (HomeStep::Transfer((from, to)), Some(Entry { state, .. })) => {
+                if state.owner == from {
+                    state.owner = to;
                 }
             }
             (_, None) => {}
@@ -284,7 +308,8 @@ impl Entry {
             }
             Producer { source, epoch } => Producer { source, epoch: epoch + 1 },
         };
-        (state.standing, state.timeout_ms) = (Standing::Current, timeout_ms);
+        (state.standing, state.timeout_ms, state.last_aborted) =
+            (Standing::Current, timeout_ms, None);
         self.registration = (fresh_source, renews);
         Ok(())
     }

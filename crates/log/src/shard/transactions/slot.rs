@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::numbering::Numbering;
 use crate::shard::Tags;
 use crate::transaction::{Extent, Piece, SlotHeader, SlotState, StagedBatch, TransactionRefusal};
 use crate::validation::MAX_COUNT;
-use crate::{Refusal, Stamp, Tag};
+use crate::{FieldSince, Refusal, SliceRange, Stamp, Tag};
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Slot {
@@ -41,6 +42,9 @@ pub(super) struct Share {
     pub count: u64,
     /// The sum of their lengths.
     pub bytes: u64,
+    /// It stays empty if the first batch was staged before format 23. The table of producers then judges them all.
+    #[serde(with = "FieldSince::<23>")]
+    pub numbering: Numbering,
 }
 
 impl Share {
@@ -61,6 +65,11 @@ impl Share {
         let first = self.extents.first_mut()?;
         (first.staging == read.staging && (read.after..read.through).contains(&first.after))
             .then_some(first)
+    }
+
+    pub fn may_lie_in(&self, range: &SliceRange) -> bool {
+        let overlaps = |it: &Extent| it.after.max(range.after) < it.through.min(range.through);
+        self.extents.iter().any(|it| it.staging == range.tag && overlaps(it))
     }
 
     pub fn is_sound(&self) -> bool {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::numbering::Numbering;
 use super::slot::{Share, Slot, SlotPhase};
 use super::{OWNERS_PER_SHARD, SETTLER_PATIENCE_MS};
 use crate::shard::Tags;
@@ -182,6 +183,12 @@ impl Slots {
         (slot.staging, share.add(batch, extent))
     }
 
+    /// The slot must have that tag.
+    pub fn numbering(&mut self, id: TransactionId, tag: Tag) -> &mut Numbering {
+        let share = self.slots.get_mut(&id).and_then(|slot| slot.shares.get_mut(&tag));
+        &mut share.expect("it was checked").numbering
+    }
+
     /// Has `change` act on a slot, if there is one, and ends the slot once it has no tags.
     pub fn update<T>(
         &mut self,
@@ -213,9 +220,11 @@ impl Slots {
     }
 
     /// Stops the open slots that have such a tag from taking batches, and has them aborted.
-    pub fn doubt(&mut self, may_have_lost: impl Fn(Tag) -> bool) {
+    pub fn doubt(&mut self, may_have_lost: impl Fn(Tag, &Share) -> bool) {
         for slot in self.slots.values_mut() {
-            if slot.phase == SlotPhase::Open && slot.shares.keys().any(|&tag| may_have_lost(tag)) {
+            if slot.phase == SlotPhase::Open
+                && slot.shares.iter().any(|(&tag, share)| may_have_lost(tag, share))
+            {
                 (slot.phase, slot.deadline_ms) = (SlotPhase::Doubted, 0);
             }
         }

@@ -4,6 +4,7 @@ mod interruptions;
 mod limits;
 mod moves;
 mod names;
+mod numbering;
 mod slots;
 
 use bytes::Bytes;
@@ -209,7 +210,7 @@ impl Shard {
 }
 
 fn header(owner: u64) -> SlotHeader {
-    SlotHeader { home: HERE, name: NAME.into(), owner, timeout_ms: TIMEOUT_MS }
+    SlotHeader { home: HERE, name: NAME.into(), owner, timeout_ms: TIMEOUT_MS, last_aborted: None }
 }
 
 #[test]

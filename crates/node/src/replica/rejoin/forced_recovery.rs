@@ -232,7 +232,8 @@ impl Replica {
             Some(Hold::UntilTick(_)) => {}
             None => return Progress::Outdated,
         }
-        let LogSurvey { survivor, is_usable, .. } = self.survey(cx);
+        let LogSurvey { survivor, is_usable, undecodable, is_trimmed_ahead, .. } = self.survey(cx);
+        let has_holes = self.status(cx).damaged > 0 || is_trimmed_ahead || !undecodable.is_empty();
         let is_ahead = recovery.is_sound() && recovery.term > self.log.term();
         if survivor != recovery.source || !is_usable || !is_ahead {
             return Progress::Outdated;
@@ -249,6 +250,9 @@ impl Replica {
                 &cx.store.retired(self.log.shard),
             );
             state.recover(recovery, moves, &cx.placement(self.log.shard).leaving);
+            if has_holes {
+                state.interrupt_transactions();
+            }
         });
 
         // This write decides. If a crash loses those after it, the next start makes up for them.

@@ -157,7 +157,8 @@ impl Proposer {
         if fits(operation, self.shard, space) {
             return Some(LeftOut::default());
         }
-        let Operation::Command(Command::Publish(items)) = operation else { return None };
+        let Operation::Command(command) = operation else { return None };
+        let items = command.items_mut()?;
         let allowance_bytes = cx.store.awaited_input_allowance_bytes();
         let shards = cx.topology.shards.values().filter(|it| it.replicas.contains(&cx.me)).count();
         self.awaited_input.admit(items, state, space, allowance_bytes, shards.max(1) as u64)

@@ -1,17 +1,22 @@
 //! Finding the offsets that a table's `scan.startup.mode` stands for. That is done once, before a query starts.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use tagline_dataflow::{START_PARAM, StartOffset, StartOffsets};
-use tagline_kafka::{first_offset_at, survey_groups};
+use tagline_kafka::{GroupSummary, first_offset_at, survey_groups};
 use tagline_log::{Client, Seek, Tag, TagInfo};
 use tagline_metadata::{Access, Catalog, Rejection};
 use tagline_sql::{Insert, Startup};
+use tokio::time::{Instant, sleep};
 
 const CONCURRENT_SEARCHES: usize = 32;
+/// For how long a start waits for the transactions that have sent offsets to its group, and how often it looks.
+const TRANSACTION_PATIENCE: Duration = Duration::from_secs(10);
+const TRANSACTION_POLL: Duration = Duration::from_millis(250);
 const FORMAT: u32 = 22;
 
 /// Gives a statement's job its starts as parameters. Where it goes on from the job that has its name, it has that one's.
@@ -88,22 +93,38 @@ pub(super) async fn resolve(
     Ok(StartOffsets(searches.buffered(CONCURRENT_SEARCHES).try_collect().await?))
 }
 
+/// The group's offsets, once they include those of every transaction that had sent any when this was called.
 async fn committed(
     group: &str,
     client: &Client,
     catalog: &Catalog,
 ) -> anyhow::Result<BTreeMap<Tag, u64>> {
+    let (deadline, mut awaited) = (Instant::now() + TRANSACTION_PATIENCE, None);
+    while let Some(summary) = find_group(group, client, catalog).await? {
+        let awaited: &Vec<_> = awaited.get_or_insert_with(|| summary.pending.clone());
+        if !awaited.iter().any(|it| summary.pending.contains(it)) {
+            return Ok(summary.offsets.into_iter().collect());
+        } else if Instant::now() > deadline {
+            bail!(
+                "an open transaction may yet change the offsets of group {group}. Commit or abort it, and try again"
+            );
+        }
+        sleep(TRANSACTION_POLL).await;
+    }
+    Ok(BTreeMap::new())
+}
+
+async fn find_group(
+    group: &str,
+    client: &Client,
+    catalog: &Catalog,
+) -> anyhow::Result<Option<GroupSummary>> {
     let shards = catalog.first_shards();
     let surveys = shards.iter().map(|&shard| survey_groups(client, catalog, shard));
     let groups = try_join_all(surveys)
         .await
         .with_context(|| format!("cannot read the offsets of group {group}"))?;
-    Ok(groups
-        .into_iter()
-        .flatten()
-        .filter(|it| it.name == group)
-        .flat_map(|it| it.offsets)
-        .collect())
+    Ok(groups.into_iter().flatten().find(|it| it.name == group))
 }
 
 /// `chosen` is the offset that the statement or its group has for the partition.

@@ -3,7 +3,7 @@
 use super::moves::{THERE, seal};
 use super::*;
 use crate::backup::{BackupId, BackupStep, ShardSnapshot};
-use crate::recovery::LostMoves;
+use crate::recovery::{LostMoves, Recovery};
 use crate::shard::tests::lost_moves::lossy_recovery;
 use crate::{Placement, SliceRange};
 
@@ -28,17 +28,56 @@ fn recover(shard: &mut Shard) {
 }
 
 #[test]
-fn staging_spoils_a_cut_and_every_other_step_waits_for_it() {
+fn staging_spoils_a_cut_and_no_transaction_is_opened_or_ended_during_it() {
     let (mut shard, id) = (shard_in_a_transaction(), BackupId(1));
     shard.run(Command::Backup((id, BackupStep::Prepare { timeout_ms: 5000 }))).unwrap();
     let decision = HomeStep::Decide { owner: OWNER, id: FIRST, commits: true };
     assert_eq!(shard.home(decision), Err(Refusal::Busy));
     assert_eq!(
-        [shard.open_slot(FIRST, &[B]), shard.commit(FIRST, &[])],
+        [shard.open_slot(FIRST, &[B]), shard.slot(FIRST, SlotStep::Abort { arriving: Vec::new() })],
         [Err(Refusal::Busy), Err(Refusal::Busy)]
     );
     assert_eq!(shard.stage(A, 1, "b"), Ok(1));
     assert!(shard.state.backups.get(id).is_none());
+}
+
+#[test]
+fn a_cut_is_prepared_only_once_the_commits_that_were_decided_are_published() {
+    let (mut shard, id) = (shard_in_a_transaction(), BackupId(1));
+    let prepare = || Command::Backup((id, BackupStep::Prepare { timeout_ms: 5000 }));
+    shard.decide(FIRST, true);
+    assert_eq!(shard.run(prepare()), Err(Refusal::Busy));
+    shard.publish(FIRST);
+    shard.home(HomeStep::Finish(FIRST)).unwrap();
+    assert_eq!(shard.open(SECOND), Err(Refusal::Busy));
+
+    let Ok(Answer::Reached(prepared)) = shard.run(prepare()) else { panic!() };
+    shard
+        .run(Command::Backup((id, BackupStep::SetCut { prepared, cut: prepared.plus(1 << 30) })))
+        .unwrap();
+    assert_eq!(shard.commit(FIRST, &[]), Err(Refusal::Busy));
+}
+
+#[test]
+fn a_recovery_that_loses_nothing_aborts_only_what_has_written_to_a_shard_that_does() {
+    for (lossy_shards, phase) in [(vec![], Phase::Committing), (vec![THERE], Phase::Aborting)] {
+        let mut shard = shard_in_a_transaction();
+        shard.home(HomeStep::Open { owner: OWNER, id: FIRST, shards: vec![THERE] }).unwrap();
+        let (departures, guests) = Default::default();
+        let recovery = Recovery { accepts_loss: false, ..lossy_recovery(HERE) };
+        shard.state.recover(recovery, LostMoves { departures, lossy_shards, guests }, &[]);
+        assert!(shard.stage(A, 1, "b").is_ok());
+        assert_eq!(shard.decide(FIRST, true), Some(phase));
+    }
+}
+
+#[test]
+fn an_open_transaction_whose_batches_are_given_up_is_aborted() {
+    let mut shard = shard_in_a_transaction();
+    let Extent { staging, after, through } =
+        shard.state.transactions.unpublished(FIRST, &shard.state.tags).next.unwrap();
+    shard.run(Command::AcceptLoss(vec![SliceRange { tag: staging, after, through }])).unwrap();
+    assert_eq!(shard.overdue(), [OverdueReason::DoubtedSlot]);
 }
 
 #[test]

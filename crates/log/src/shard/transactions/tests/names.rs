@@ -103,6 +103,16 @@ fn a_name_belongs_to_one_owner() {
 }
 
 #[test]
+fn a_name_that_is_transferred_keeps_its_transaction_for_its_new_owner_to_end() {
+    let (mut home, owner) = (home_with_open_transaction(), OWNER + 1);
+    let owners =
+        [(owner, owner), (OWNER, owner)].map(|it| home.home(HomeStep::Transfer(it)).unwrap().owner);
+    assert_eq!(owners, [OWNER, owner]);
+    home.home(HomeStep::Decide { owner, id: FIRST, commits: true }).unwrap();
+    assert_eq!(home.last().phase, Phase::Committing);
+}
+
+#[test]
 fn a_name_that_has_used_up_its_epochs_gets_a_new_source() {
     let mut home = Shard::new(HERE);
     let holders =

@@ -35,7 +35,7 @@ fn a_batch_is_told_its_exact_offset_while_its_tag_has_one_writer_and_a_retry_is_
     assert_eq!(told, [Ok(3), Ok(5), Ok(3), Err(Refusal::OutOfOrder)]);
     shard.publish(FIRST);
     assert_eq!(Vec::from_iter(shard.retained(A).map(|it| it.0.offset)), [0, 3, 5]);
-    assert_eq!(shard.stage(A, 2, "c"), Ok(5), "the slot has gone, and the batch is still known");
+    assert_eq!(shard.stage(A, 2, "c"), Err(NOT_OPEN));
 }
 
 #[test]
