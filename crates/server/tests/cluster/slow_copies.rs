@@ -78,7 +78,7 @@ fn catch_up(trio: &mut Trio, bytes_per_tick: usize) -> usize {
     let has_caught_up = (0..6000).any(|_| {
         link.run_tick(trio);
         let laggard = trio.replica(LAGGARD);
-        laggard.applied >= missed && laggard.damaged == 0
+        laggard.applied >= missed && laggard.damaged == 0 && laggard.role == Role::Follower
     });
     assert!(has_caught_up, "it has not caught up after {} snapshots", link.snapshots);
     link.snapshots
@@ -170,7 +170,8 @@ fn a_copy_ends_although_its_messages_are_lost_late_and_repeated_and_any_node_res
         }
         trio.publish("after");
         let end = trio.replica(trio.leader().unwrap()).applied;
-        trio.wait_for("all to catch up", |it| NODES.iter().all(|&n| it.replica(n).applied >= end));
+        let has_all = |it: ReplicaStatus| it.applied >= end && it.role != Role::CatchingUp;
+        trio.wait_for("all to catch up", |it| NODES.iter().all(|&n| has_all(it.replica(n))));
         let stored = trio.read(trio.leader().unwrap()).unwrap();
         assert!(texts.iter().all(|text| stored.contains(text)), "seed {seed}");
         trio.expect_everywhere(&Vec::from_iter(stored.iter().map(String::as_str)));
