@@ -1,7 +1,5 @@
 # A recovery left slices of two histories side by side, and its shard never became whole
 
-**The stall is fixed. Its cause remains.**
-
 **How it showed.** `simulate recovery --seed 101980250102888` waited in vain for the recovered cluster. Its leader logged "slices are missing" every 10 ms.
 
 **Cause.** The only survivor was a deposed leader with uncommitted entries, in the middle of copying from its successor. The recovery, which warned that it might lose records, took those entries for committed.
@@ -10,9 +8,15 @@ It gives up the copied slices that lie beyond each tag's last logged one, but by
 1. The neighbours' stamps differed by one. The search for intact slices narrowed the damage to the empty range between them and called it mended, and the next read found it again.
 2. Giving slices up takes a commit. That needed an empty voter, whose copy waited for those very slices. Only a leader that was whole, or was copying itself, told such a voter to follow first.
 
-**Fix.** Two such neighbours no longer count as intact, so they can be proved lost. A leader that has proved slices lost tells a voter that it needs to follow first. With only the first change, the seed still stalled.
+**Fix of the stall.** Two such neighbours no longer count as intact, so they can be proved lost. A leader that has proved slices lost tells a voter that it needs to follow first. With only the first change, the seed still stalled.
 
-**Test.** That seed, in `.ci/suites/simulator`. It has no scripted test, so a change of timing can make it show nothing.
+That left the mixture itself, and a pair whose offsets happened to join was served unnoticed.
 
-**What remains.** Such a recovery should give up the whole overlap at once, which takes knowing where the two histories part. Until then, the operator must run `tagline recover` again for each pair that a read finds.
-A pair whose offsets happen to join is not noticed.
+**Fix of the cause.** A snapshot's terms show where the two histories part, but a restart forgets that. So a replica now deletes its dead entries, durably, before it copies any slice for the snapshot
+(`node/src/replica/repair/catch_up/own_tail.rs`). They differ from committed ones, so they could never commit. A recovery then finds the copied slices beyond the end of the log, and gives them all up.
+
+**Options.** The recovery could leave out the whole unapplied tail, or give up all above the last committed stamp. After a restart, both would also drop acknowledged entries that the survivor has.
+
+**Tests.** `a_deposed_leader_that_survives_in_the_middle_of_a_copy_does_not_mix_two_histories` in `crates/sim/tests/simulator/salvage.rs`, with and without a restart. The seed above stays in `.ci/suites/simulator`.
+
+**Cost.** Such a replica writes its state once more. If its disk is still syncing when the snapshot comes, it waits half a second for the next offer.

@@ -1,7 +1,7 @@
 //! A recovery from a replica that was still copying gives up only what no survivor has.
 
 use tagline_log::recovery::Plan;
-use tagline_log::{NodeId, Position, ReadSpec, Role, Tag};
+use tagline_log::{NodeId, Position, Query, ReadSpec, Role, Tag};
 use tagline_sim::{Fate, Shape, Stop, ms};
 
 use crate::backfills::{BEGUN, fill, rebuilding, returning_among};
@@ -165,4 +165,46 @@ fn what_a_stalled_repair_has_fetched_is_served_to_a_peer_that_is_not_as_far() {
     let (plan, kept) = recover_without(&mut stage, &whole);
     assert_eq!(plan.shards[0].source.node, behind);
     assert!(kept.len() > 50, "{} are left", kept.len());
+}
+
+/// The first node leads, is cut off, and stamps a record by a clock that is ahead. It then copies some of its successor's
+/// records, which have lower stamps.
+#[test]
+fn a_deposed_leader_that_survives_in_the_middle_of_a_copy_does_not_mix_two_histories() {
+    for restarts in [false, true] {
+        let mut stage = Stage::group(3);
+        let (writer, stray) = (stage.writer(HOME), stage.user_at(LEADER));
+        let first = stage.save(writer, ORDERS);
+        stage.client(stray).call(HOME, Query::Time);
+        stage.run_for(ms(100));
+        stage.history.borrow_mut().calls.clear();
+        for peer in [OTHER, THIRD] {
+            stage.cut(LEADER, peer);
+            stage.cut(peer, LEADER);
+        }
+        stage.set_clock(LEADER, 1500);
+        stage.client(stray).publish(&[((ORDERS, 1, 20), None)]);
+        stage.run_for(ms(20));
+        stage.kill(stray);
+        stage.set_clock(LEADER, 0);
+        stage.run_for(ms(500));
+        fill(&mut stage, writer, 1);
+        stage.kill(writer.user);
+
+        let written = |stage: &Stage| stage.node(LEADER).unwrap().status().written_bytes;
+        let before = written(&stage);
+        slow_reads(&mut stage, 20);
+        stage.heal();
+        stage.step_until(|it| written(it) > before + 50_000);
+        stage.isolate(LEADER);
+        stage.run_for(ms(200));
+        assert_eq!(stage.coverage().count(BEGUN), 0);
+        if restarts {
+            stage.restart(LEADER, |_| {});
+        }
+        let (plan, kept) = recover_without(&mut stage, &[OTHER, THIRD]);
+        assert!(plan.may_lose_records());
+        assert_eq!(kept, [first]);
+        assert_eq!(stage.coverage().count("slices are missing"), 0);
+    }
 }

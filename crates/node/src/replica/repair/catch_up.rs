@@ -13,6 +13,7 @@
 //! name different tags, so each tag is copied in order.
 
 mod follow_first;
+mod own_tail;
 mod slow_links;
 mod urgent_copy;
 mod window;
@@ -267,7 +268,9 @@ impl Replica {
             return;
         }
         self.apply_entries_under(&state.lineage, checkpoint.end, cx);
-        if !self.may_adopt(&state, checkpoint.end, cx) {
+        if !self.may_adopt(&state, checkpoint.end, cx)
+            || !self.discard_dead_entries(&state.lineage, checkpoint.end, cx)
+        {
             return;
         }
         tracing::info!(shard = %self.log.shard, index = checkpoint.end.index, "catching up from a snapshot");

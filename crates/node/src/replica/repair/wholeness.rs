@@ -4,8 +4,7 @@
 //! accepted a snapshot without its slices, as it does when it is far behind or its
 //! [disk is full](crate::replica::disk_full::admission).
 
-use tagline_log::shard::TermHistory;
-use tagline_log::{LogEnd, NodeId};
+use tagline_log::NodeId;
 
 use crate::context::Context;
 use crate::peer::message::Message;
@@ -69,30 +68,6 @@ impl Replica {
         };
         if !self.log.state.members.is_quorum(has_copy) {
             self.links.send(follower, Message::Hurry(leadership.term), cx);
-        }
-    }
-
-    /// Applies those entries of its own log that a snapshot shows to have committed. It may be one of
-    /// the only majority that has them, and the snapshot is about to replace its log.
-    pub(crate) fn apply_entries_under(
-        &mut self,
-        lineage: &TermHistory,
-        end: LogEnd,
-        cx: &mut Context,
-    ) {
-        let raft_log = &self.log.raft.raft.raft_log;
-        let shared = (raft_log.committed + 1..=raft_log.last_index().min(end.index))
-            .rev()
-            .find_map(|index| {
-                let term =
-                    lineage.term_at(index).filter(|&term| raft_log.match_term(index, term))?;
-                Some(LogEnd { term, index })
-            });
-        if let Some(shared) = shared.filter(|_| self.log.halted.is_none()) {
-            self.log.note_commit(shared);
-            while self.log.raft.has_ready() {
-                self.handle_ready(cx);
-            }
         }
     }
 }
