@@ -52,6 +52,8 @@ pub(crate) struct Context {
     pub shuns_lead_until: u64,
     /// What may still be served of history in this tick. Reads are charged when they end.
     pub replay_allowance_bytes: i64,
+    /// How many shards the node led at the last tick.
+    pub led_shards: usize,
     pub paused_ages: PausedAges,
     pub catch_up_throttle: CatchUpThrottle,
     pub sync_gathering: SyncGathering,

@@ -147,6 +147,7 @@ impl Node {
             ticks: 0,
             shuns_lead_until: 0,
             replay_allowance_bytes: 0,
+            led_shards: 0,
             catch_up_throttle: Default::default(),
             sync_gathering: Default::default(),
             unflushed_entry_bytes: 0,
@@ -325,6 +326,7 @@ impl Node {
         cx.send_probes();
         cx.latest_logged_ms =
             self.replicas.values().map(|it| it.log().logged_ms()).max().unwrap_or(0);
+        cx.led_shards = self.replicas.values().filter(|it| it.leadership().is_some()).count();
         cx.ask_for_clocks(!self.replicas.is_empty());
         self.replicas.values_mut().for_each(|replica| replica.handle_tick(cx));
         let diverged = self.replicas.extract_if(.., |_, replica| replica.log().wants_rebuild(cx));

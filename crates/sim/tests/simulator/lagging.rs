@@ -271,3 +271,24 @@ fn no_record_is_lost_with_the_leader_that_counted_on_a_wiped_replica() {
     stage.start(NODES[0]).unwrap();
     stage.finish();
 }
+
+/// Together they would not fit in the queue of the link to it. One shard's alone does.
+#[test]
+fn a_follower_that_was_away_is_not_sent_the_long_tails_of_many_shards_at_once() {
+    for (shards, is_copied) in [(1, false), (12, true)] {
+        let mut stage = Stage::new(Shape { nodes: 3, shards, replicas: 3 }, None);
+        let writer = stage.writer(HOME);
+        stage.run_for(ms(100));
+        stage.stop(NODES[2], Stop::Kill);
+        stage.run_for(ms(1500));
+        for _ in 0..10 {
+            let record = stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 1000)]);
+            stage.outcome(record);
+        }
+        stage.run_for(ms(100));
+        stage.start(NODES[2]).unwrap();
+        stage.wait_for("it to catch up", |it| it.operator.is_content(it));
+        assert_eq!(stage.coverage().count("catching up from a snapshot") > 0, is_copied);
+        stage.finish();
+    }
+}

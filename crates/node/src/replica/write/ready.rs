@@ -18,6 +18,9 @@ use crate::replica::links::PeerLinks;
 use crate::replica::log::ReplicatedLog;
 use crate::replica::write::Writes;
 
+/// A follower is away once it has been silent for this long.
+const AWAY_TICKS: u64 = 100;
+
 impl Writes {
     /// Sends a follower entries, now or at the next tick.
     fn post_entries(
@@ -310,12 +313,22 @@ impl Replica {
     }
 
     /// Keeps a little of the tail for whoever leads next, and much more for a follower in need.
+    ///
+    /// A follower that is away gets only this shard's share. When it is back, all shards send it their entries at once
+    /// over one link, and what does not fit in that link's queue is sent again and again. A copy is paced instead.
     pub(crate) fn shrink_tail(&mut self, cx: &Context) {
         let raft = &self.log.raft.raft;
         let applied = raft.raft_log.applied;
-        let progress = raft.prs().iter().filter(|_| self.leadership.is_some());
-        let replicated = progress.map(|(_, it)| it.matched).fold(applied, u64::min);
-        self.log.raft.mut_store().shrink(replicated, cx.tuning.backlog_bytes / 16);
-        self.log.raft.mut_store().shrink(applied, cx.tuning.backlog_bytes);
+        let (mut on_all, mut on_all_present) = (applied, applied);
+        for (&id, progress) in raft.prs().iter().filter(|_| self.leadership.is_some()) {
+            on_all = on_all.min(progress.matched);
+            if cx.silence_ticks(NodeId(id as u32)) <= AWAY_TICKS {
+                on_all_present = on_all_present.min(progress.matched);
+            }
+        }
+        let (tail, most_bytes) = (self.log.raft.mut_store(), cx.tuning.backlog_bytes);
+        tail.shrink(on_all, most_bytes / 16);
+        tail.shrink(on_all_present, most_bytes / cx.led_shards.clamp(1, 16));
+        tail.shrink(applied, most_bytes);
     }
 }
