@@ -11,6 +11,8 @@ use crate::peer::envelope::{Contents, Envelope};
 
 /// The least time between two attempts to bring a peer's topology into line.
 const GOSSIP_TICKS: u64 = 20;
+/// Far longer than an election takes.
+const CUT_OFF_TICKS: u64 = 200;
 
 impl Node {
     /// Takes in a message from another node.
@@ -110,6 +112,13 @@ impl Node {
     /// Notes how the clients of the node's owner fare. Only a hint, of the same kind.
     pub fn handle_client_contact(&mut self, contact: ClientContact) {
         self.context.health.clients = contact;
+    }
+
+    /// Whether most of its shards have long had no leader that it knows of. Its clients' silence then says nothing
+    /// about them, since its peers are silent too.
+    pub fn is_cut_off(&self) -> bool {
+        let leaderless = self.replicas.values().filter(|it| it.leaderless_ticks() >= CUT_OFF_TICKS);
+        2 * leaderless.count() > self.replicas.len()
     }
 
     /// Notes whether the node's machine is small and has no CPU to spare. Only a hint, of the same kind.

@@ -75,7 +75,7 @@ impl LinkMonitor {
         self.ticks += 1;
         if self.ticks.is_multiple_of(PERIOD_TICKS) {
             self.look_at_peers(node);
-            self.look_at_clients();
+            self.look_at_clients(node.is_cut_off());
             node.handle_client_contact(self.clients);
         }
         // By the clock, because a node that is short of CPU misses ticks.
@@ -113,8 +113,9 @@ impl LinkMonitor {
     }
 
     /// Once clients are lost, only a request shows that they can get through again. A connection
-    /// that fails on the way leaves no trace here.
-    fn look_at_clients(&mut self) {
+    /// that fails on the way leaves no trace here. But an outage that cuts the node off from its peers too is no
+    /// evidence, and clients that call only on leaders would never end it.
+    fn look_at_clients(&mut self, is_cut_off: bool) {
         let Some(silent_rounds) = self.connections.end_round() else { return };
         let is_timing_out = |endpoints| {
             let info = self.kernel.as_ref().and_then(|kernel| kernel.tcp_info(endpoints));
@@ -122,6 +123,8 @@ impl LinkMonitor {
         };
         self.clients = if silent_rounds == 0 {
             ClientContact::Serving
+        } else if is_cut_off {
+            ClientContact::Idle
         } else if self.clients == ClientContact::Lost
             || SILENT_ROUNDS_TO_LOOK.contains(&silent_rounds)
                 && self.connections.last_to_ask(MAX_LOOKUPS).into_iter().any(is_timing_out)

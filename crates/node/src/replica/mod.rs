@@ -176,6 +176,10 @@ impl Replica {
         self.history.remember_applied(&mut self.log, cx);
     }
 
+    pub fn leaderless_ticks(&self) -> u64 {
+        self.elections.leaderless_ticks()
+    }
+
     pub fn patience_ticks(&self) -> u64 {
         self.elections.patience_ticks()
     }

@@ -330,3 +330,21 @@ fn nothing_moves_when_all_nodes_are_often_paused_or_two_of_three() {
         assert_eq!((ward.terms(), ward.symptoms()), (terms, [None; 3]), "{count} are paused");
     }
 }
+
+/// The driver does not blame a node for its clients' silence during such an outage.
+#[test]
+fn only_a_node_that_has_long_been_without_leaders_takes_itself_for_cut_off() {
+    let mut stage = Stage::group(3);
+    let cut_off = |stage: &Stage| {
+        NODES[..3].iter().map(|&it| stage.node(it).unwrap().is_cut_off()).collect::<Vec<_>>()
+    };
+    stage.isolate(NODES[0]);
+    stage.run_for(ms(1000));
+    assert_eq!(cut_off(&stage), [false; 3]);
+    stage.run_for(ms(3000));
+    assert_eq!(cut_off(&stage), [true, false, false]);
+    stage.heal();
+    stage.run_for(ms(1000));
+    assert_eq!(cut_off(&stage), [false; 3]);
+    stage.finish();
+}
