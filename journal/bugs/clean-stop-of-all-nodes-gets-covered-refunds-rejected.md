@@ -12,6 +12,6 @@ The elections came because a stopping leader hands over to a replica of any fitn
 A cut that was tried again went up to 0.8 s ahead, and now waits for all but 0.1 s of that. [Users' readers](user-without-rights-pushes-stamps.md) keep to the same bound.
 From format 23 a node also tells its peers that it is stopping, and is then handed no lead. Before that the lead still goes round, but does no harm.
 
-**Tests.** `crates/sim/tests/simulator/order_after_failover.rs`. The simulator's checker of time now bounds every acknowledged record's stamp, in each run whose clocks are good.
+**Tests.** `crates/sim/tests/simulator/order_after_failover.rs`. The simulator's checker of time now bounds every acknowledged record's stamp, in the scripted tests and the runs of `log` whose clocks are good. At first it overlooked that the workload's own reads ask for stamps half a second ahead, and blamed the log in one seed of a thousand.
 
 **Cost.** A shard with a reader in the total order commits a ceiling every 0.9 s, where it did every second. While stamps are over 1.8 s ahead of a leader's clock and still moving, as when another shard's clocks are wrong, each of its readers' requests waits for a commit.

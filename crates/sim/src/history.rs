@@ -41,6 +41,8 @@ pub struct History {
     pub(crate) audit: Option<Audit>,
     /// Set once half of some group's clocks have been far off, which the log cannot make up for.
     pub clocks_were_wild: bool,
+    /// The furthest that a clock has been ahead without being far off. Stamps are checked only if it is set.
+    pub good_clock_lead: Option<Duration>,
     /// The clocks that an operator has accepted, each with the shard that doubted them.
     pub accepted_clocks: Vec<(ShardId, Acceptance)>,
     /// The times to which a replica was seen to set its shard's time back, and when.
@@ -108,6 +110,7 @@ pub struct Instance {
 /// One read.
 pub struct Read {
     pub spec: ReadSpec,
+    pub began: Duration,
     pub batches: Vec<Batch>,
     /// Its start, moved past every slice taken.
     pub cursor: Cursor,

@@ -255,6 +255,7 @@ fn play(world: &mut World, history: &SharedHistory, is_deleting: bool) -> Result
     expect(world, "every append and call to be answered", |world| {
         clients.iter().all(|&client| world.client(client).user.is_settled())
     })?;
+    history.borrow_mut().good_clock_lead = Some(world.good_clock_lead);
     audit(world, history)?;
     expect(world, "every reader to reach the end", |world| {
         clients.iter().all(|&client| has_read_all(world.client(client), &history.borrow()))

@@ -9,12 +9,13 @@ use tagline_log::{Command, MAX_STAMP_LEAD, Operation};
 
 use super::evidence::sightings;
 use super::{Evidence, Verdict, require};
-use crate::history::{Acceptance, Call, Fate, Sent};
+use crate::history::{Acceptance, Call, Fate, History, Read, Sent};
 use crate::world::EPOCH;
 
 /// Good clocks are within a second of the truth, and news of them can be some seconds old.
 const TOLERANCE: Duration = Duration::from_secs(10);
-const GOOD_CLOCK_ERROR: Duration = Duration::from_secs(1);
+/// Each record takes a stamp, and each election may skip a millisecond, beyond the stamp that a reader has asked for.
+const CREEP_NS: u64 = 100_000_000;
 const GOOD_CLOCKS_APART_MS: u64 = 2000;
 
 /// When a record was logged by its shard's clock, and between which true times it was stored.
@@ -35,8 +36,6 @@ impl Logging {
 
 pub(super) fn check(evidence: &Evidence) -> Verdict {
     let (history, mut timelines) = (evidence.history, BTreeMap::<_, BTreeMap<_, _>>::new());
-    let is_push = |it: &Call| matches!(it.operation, Operation::Command(Command::Advance(_)));
-    let has_free_stamps = history.clocks_were_wild || history.calls.iter().any(is_push);
     for (_, id, slice) in sightings(history) {
         let (sent, logged) = (&history[id], Duration::from_millis(slice.mark.logged_ms));
         let timeline = timelines.entry(slice.shard).or_default();
@@ -47,13 +46,6 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
             "{id:?} was sent at {:?}, and logged at {logged:?}",
             EPOCH + sent.sent
         );
-        if let Some(stored_by) = sent.settled.filter(|_| sent.fate != Fate::Unknown) {
-            let lead = Duration::from_nanos(slice.mark.stamp.0).saturating_sub(EPOCH + stored_by);
-            require!(
-                has_free_stamps || lead <= MAX_STAMP_LEAD + GOOD_CLOCK_ERROR,
-                "the stamp of {id:?} was {lead:?} ahead when it was acknowledged, at {stored_by:?}"
-            );
-        }
     }
     for (shard, timeline) in timelines {
         let accepted = history.accepted_clocks.iter().filter(|it| it.0 == shard);
@@ -62,6 +54,27 @@ pub(super) fn check(evidence: &Evidence) -> Verdict {
         let lows = Vec::from_iter(lows.map(|&(_, logged_ms, when)| (logged_ms, when)));
         let step = unexcused_step_back(timeline.into_values().collect(), &accepted, &lows);
         require!(step.is_none(), "time goes back on shard {shard}: {step:?}");
+    }
+    check_stamps(history)
+}
+
+/// A client that is a member may push stamps as far as it likes, by a command or by the end of a read.
+fn check_stamps(history: &History) -> Verdict {
+    let is_push = |it: &Call| matches!(it.operation, Operation::Command(Command::Advance(_)));
+    let is_bounded = !history.clocks_were_wild && !history.calls.iter().any(is_push);
+    let Some(clock_lead) = history.good_clock_lead.filter(|_| is_bounded) else { return Ok(()) };
+    for (_, id, slice) in sightings(history) {
+        let (sent, stamp) = (&history[id], slice.mark.stamp);
+        let Some(stored_by) = sent.settled.filter(|_| sent.fate != Fate::Unknown) else { continue };
+        let lead = Duration::from_nanos(stamp.0).saturating_sub(EPOCH + stored_by);
+        let has_asked = |read: &Read| {
+            read.began <= stored_by
+                && read.spec.through.is_some_and(|it| stamp <= it.plus(CREEP_NS))
+        };
+        require!(
+            lead <= MAX_STAMP_LEAD + clock_lead || history.reads.iter().any(has_asked),
+            "the stamp of {id:?} was {lead:?} ahead when it was acknowledged, at {stored_by:?}"
+        );
     }
     Ok(())
 }

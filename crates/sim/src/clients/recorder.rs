@@ -128,7 +128,14 @@ impl RecordingClient {
             Start::Earliest => Cursor::default(),
             Start::After(cursor) => cursor.clone(),
         };
-        reads.push(Read { spec, batches: Vec::new(), cursor, failure: None, told: self.now });
+        reads.push(Read {
+            spec,
+            began: self.now,
+            batches: Vec::new(),
+            cursor,
+            failure: None,
+            told: self.now,
+        });
         id
     }
 

@@ -31,6 +31,9 @@ pub enum Stop {
     PowerCut,
 }
 
+/// A clock that is this far ahead is never believed against its peers.
+const FAR_OFF_MS: i64 = 10_000;
+
 pub(super) struct Host {
     disk: MemoryDisk,
     /// The id of the disk that it last started on.
@@ -262,6 +265,9 @@ impl World {
     /// Sets how far a node's wall clock is ahead of the truth.
     pub fn set_clock(&mut self, id: NodeId, error_ms: i64) {
         self.hosts.get_mut(&id).expect("the node exists").clock_error_ms = error_ms;
+        if (0..FAR_OFF_MS).contains(&error_ms) {
+            self.good_clock_lead = self.good_clock_lead.max(Duration::from_millis(error_ms as u64));
+        }
     }
 
     /// Has a running node's monotonic clock jump ahead, and not its wall clock.

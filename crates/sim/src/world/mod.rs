@@ -103,6 +103,8 @@ pub struct World {
     accepted_clocks: Option<Vec<(ShardId, Acceptance)>>,
     /// The times to which a replica was seen to set its shard's time back, and when.
     pub(crate) lows: Vec<(ShardId, u64, Duration)>,
+    /// The furthest that a clock has been set ahead, apart from those that were far off.
+    pub good_clock_lead: Duration,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Event>,
     last_serial: u64,
@@ -180,6 +182,7 @@ impl World {
             tuning: cramped.unwrap_or_default(),
             accepted_clocks: None,
             lows: Vec::new(),
+            good_clock_lead: Duration::ZERO,
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
             last_serial: 0,

@@ -188,6 +188,7 @@ impl Stage {
         self.wait_for("the cluster to recover", |it| it.operator.is_content(it));
         let ending = audit(&mut self.world, &self.history);
         self.history.borrow_mut().accepted_clocks = self.accepted_clocks();
+        self.history.borrow_mut().good_clock_lead = Some(self.good_clock_lead);
         self.history.borrow_mut().recoveries = self.recoveries().to_vec();
         judge(&self.history.borrow()).into_iter().chain(ending.err()).collect()
     }
