@@ -42,9 +42,14 @@ class Examples(unittest.TestCase):
         wait_for("four charges", lambda: len(self.rows("charges")) == 4)
         self.click("bob", 3.5)
 
-        wait_for("four hours' pacing", lambda: len(self.rows("pacing")) >= 4)
-        expected = [("00", 40, 40), ("01", 80, 1920), ("02", 120, 1440), ("03", 120, 960)]
-        self.assertEqual([tuple(it.values()) for it in self.rows("pacing")],
-                         [("acme", f"2024-10-04 {hour}:00:00.000", spent, projected) for hour, spent, projected in expected])
+        wait_for("five charges", lambda: len(self.rows("charges")) == 5)
+        self.click("cat", 2.5)
+
+        def days() -> list[tuple[object, ...]]:
+            return list({it["local_day"]: tuple(it.values()) for it in self.rows("pacing")}.values())
+
+        wait_for("the late charge's pacing", lambda: sum(it["spent"] == 200 for it in self.rows("pacing")))
+        self.assertCountEqual(days(), [("acme", "2024-10-03", "2024-10-04 00:00:00.000", 40, 40),
+                                       ("acme", "2024-10-04", "2024-10-04 04:00:00.000", 200, 1200)])
         self.assertEqual([it["user"] for it in wait_for("a cap", lambda: self.rows("capped"))], ["ada"])
         self.assertEqual(self.rows("pacing-rejects") + self.rows("capped-rejects"), [])
