@@ -24,7 +24,6 @@ impl Node {
         tracing::info!(format, "the cluster has been upgraded to a new format");
         cx.topology.raised_format = format;
         cx.store.set_topology(format::encode(&cx.topology).into());
-        cx.store.note_format(format);
         true
     }
 }

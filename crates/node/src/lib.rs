@@ -164,7 +164,6 @@ impl Node {
             deferred_answers: Default::default(),
             peers: BTreeMap::new(),
         };
-        context.store.note_format(context.topology.format());
         // No peer could confirm the cluster before such a shard has to serve.
         let is_alone = |shard| context.wanted(shard) == [context.me];
         if context.topology.shards.keys().copied().any(is_alone) {

@@ -50,8 +50,6 @@ pub(super) struct Maintenance {
     stuck_at: Option<WriteSeq>,
     paused_until: Duration,
     pub rewritten_bytes: u64,
-    /// Whether new tables get [parity](super::parity).
-    pub has_parity: bool,
     /// Files in use in which damage was seen or a read failed, each with the time when that began.
     pub suspects: BTreeMap<FileName, Duration>,
     pub kept: BTreeMap<u32, KeptTable>,
@@ -75,7 +73,6 @@ impl Maintenance {
             stuck_at: None,
             paused_until: Duration::ZERO,
             rewritten_bytes: 0,
-            has_parity: false,
             suspects: BTreeMap::new(),
             kept: BTreeMap::new(),
             scrubber: Scrubber::default(),
@@ -302,9 +299,8 @@ impl Store {
         runs: Vec<(ShardGeneration, Tag, Run)>,
     ) -> TableCompaction {
         let (number, trims) = (self.next_table(), self.shards.trims());
-        let mut table = TableCompaction::new(number, inputs, runs, trims, &self.config);
-        table.parity = self.maintenance.has_parity.then(|| Parity::new(self.pages.payload_bytes()));
-        table
+        let parity = Parity::new(self.pages.payload_bytes());
+        TableCompaction::new(number, inputs, runs, trims, parity, &self.config)
     }
 
     /// Accounts for a step, and returns how much it wrote.

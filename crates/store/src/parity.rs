@@ -4,16 +4,16 @@
 //! hundreds of intact slices, which nothing else can find.
 //! The first is the exclusive or of all pages before it. The second is a sum of all pages before it too, in which
 //! a page that has `n` others after it is multiplied by `x^n`, word by word, in GF(2^32). No two pages share a factor.
-//! Their labels mark them, since tables from before format 22 have none. No index points into them.
+//! Their labels mark them, since some tables of earlier releases have none. No index points into them.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
 
+use super::FileName;
 use super::page::{Pages, Place};
 use super::table::Table;
-use super::{FileName, Store};
 
 /// The labels of the parity pages. A table's other pages have zero.
 const LABELS: [u64; 2] = [1, 2];
@@ -21,13 +21,6 @@ const LABELS: [u64; 2] = [1, 2];
 const WINDOW_PAGES: u32 = 256;
 /// What `x^32` equals. The polynomial is primitive, so the powers of `x` repeat only after `2^32 - 1`.
 const REDUCTION: u32 = 1 << 22 | 1 << 2 | 1 << 1 | 1;
-
-impl Store {
-    /// Notes the format that the cluster uses. From format 22, new tables get parity pages.
-    pub fn note_format(&mut self, format: u32) {
-        self.maintenance.has_parity = format >= 22;
-    }
-}
 
 #[inline]
 fn times_x(word: u32) -> u32 {

@@ -39,7 +39,6 @@ fn filed(tags: u32) -> Filed {
         ..StoreConfig::tiny()
     };
     let mut rig = Harness::with(Arc::new(disk.clone()), config);
-    rig.store.note_format(22);
     let written =
         Vec::from_iter((0..SLICES as u32).flat_map(|nth| rig.write(&[(tag(nth % tags), 600)])));
     rig.settle();
@@ -54,7 +53,6 @@ fn filed(tags: u32) -> Filed {
 fn moved() -> Filed {
     let disk = MemoryDisk::new(0);
     let mut rig = Harness::with(Arc::new(disk.clone()), StoreConfig::tiny());
-    rig.store.note_format(22);
     let write = |nth| rig.write(&[(tag(nth % 3), 40), (tag(3), 600)]).remove(0);
     let written = Vec::from_iter((0..SLICES as u32).map(write));
     rig.store.trim(SHARD, tag(3), written[SLICES - 1].mark.stamp);

@@ -70,19 +70,15 @@ fn entries_in_value_logs_are_never_rewritten_however_their_lives_differ() {
 }
 
 #[test]
-fn at_the_usual_sizes_parity_adds_under_a_thousandth_to_what_is_written() {
-    let [without, with] = [21, 22].map(|format| {
-        let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), StoreConfig::default());
-        rig.store.note_format(format);
-        for key in (0..3).cycle().take(1500) {
-            rig.value_log_key = Some(key);
-            rig.write(&[(tag(key), 50_000)]);
-        }
-        rig.wait(Duration::from_secs(120));
-        rig.store.usage()
-    });
-    let parity_bytes = with.rewritten_bytes - without.rewritten_bytes;
-    assert!((1..with.written_bytes / 1000).contains(&parity_bytes), "{with:?}, {without:?}");
+fn at_the_usual_sizes_the_index_and_its_parity_add_under_a_thousandth_to_what_is_written() {
+    let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), StoreConfig::default());
+    for key in (0..3).cycle().take(1500) {
+        rig.value_log_key = Some(key);
+        rig.write(&[(tag(key), 50_000)]);
+    }
+    rig.wait(Duration::from_secs(120));
+    let usage = rig.store.usage();
+    assert!((1..usage.written_bytes / 1000).contains(&usage.rewritten_bytes), "{usage:?}");
 }
 
 #[test]
