@@ -108,10 +108,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let Found { cluster, topology, is_confirmed } =
         find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
     topology.iter().try_for_each(|it| check_address(&startup, it))?;
-    if membership.is_some() {
-        // The records and the users' password hashes are in it.
-        fs::set_permissions(&args.dir, Permissions::from_mode(0o700))
-            .with_context(|| format!("closing {} to other accounts", args.dir.display()))?;
+    // The records, the sinks' passwords and the users' password hashes are in it.
+    if let Err(error) = fs::set_permissions(&args.dir, Permissions::from_mode(0o700)) {
+        // Only its owner may do that, and a mounted volume may have another.
+        let failure = format!("{} cannot be closed to other accounts", args.dir.display());
+        ensure!(membership.is_none(), "{failure}: {error}");
+        tracing::warn!(%error, "{failure}");
     }
     let is_local = listener.local_addr()?.ip().is_loopback();
     let identity = Identity { cluster: cluster.clone(), node: id };

@@ -24,7 +24,7 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 #[derive(clap::Args)]
 pub struct Args {
     pub name: String,
-    /// The records [default: the lines of standard input]
+    /// The records [default: the lines of standard input that are not blank]
     records: Vec<String>,
     /// Every record's key
     #[arg(long, short)]
@@ -68,7 +68,10 @@ pub async fn run(
             // Files that were joined have a mark at the start of each.
             let text = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line);
             let record = text.strip_suffix(b"\r\n").or(text.strip_suffix(b"\n")).unwrap_or(text);
-            producer.gather(client, stream, &args, record).await?;
+            let deletes_key = args.tombstones && args.key.is_some() && record.is_empty();
+            if deletes_key || !record.trim_ascii().is_empty() {
+                producer.gather(client, stream, &args, record).await?;
+            }
             line.clear();
             if !input.buffer().contains(&b'\n') {
                 producer.send(client).await?;
