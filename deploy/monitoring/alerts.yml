@@ -60,6 +60,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "A task keeps failing, or has no worker. `tagline job show` has its error."
+      - alert: TaglineJobStopped
+        expr: tagline_job_stopped == 1 and delta(tagline_job_lag_records[15m]) > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "A job or a sink is stopped, and its input grows and cannot be trimmed. Resume it or remove it."
       - alert: TaglineWatermarkOld
         expr: time() - tagline_job_watermark_seconds > 300
         for: 5m

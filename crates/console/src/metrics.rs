@@ -111,7 +111,11 @@ fn cluster(page: &mut Metrics, status: &Status) {
     page.gauge("job_tasks", "Tasks of a running job", jobs(|it| Some(it.tasks as f64)));
     let running = jobs(|it| Some(it.tasks_running as f64));
     page.gauge("job_tasks_running", "Those that are processing input", running);
-    page.gauge("job_lag_records", "Input yet to be processed", jobs(|it| Some(it.lag as f64)));
+    let all_jobs = |of: fn(&JobStatus) -> f64| {
+        status.jobs.iter().map(move |job| (vec![("name", job.name.clone())], of(job)))
+    };
+    page.gauge("job_lag_records", "Input yet to be processed", all_jobs(|it| it.lag as f64));
+    page.gauge("job_stopped", "1 if it is not running", all_jobs(|it| f64::from(!it.running)));
     let stalled = jobs(|it| Some(it.tasks_stalled as f64));
     page.gauge("job_tasks_stalled", "Tasks with input waiting and no commit for 5 s", stalled);
     let unconfirmed = jobs(|it| Some(it.tasks_unconfirmed as f64));

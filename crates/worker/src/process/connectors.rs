@@ -17,6 +17,7 @@ use tagline_metadata::{AssignedTask, AssignedTasks, CodeVersion, Job, Phase, Tas
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 
+use super::http::TaskMetrics;
 use super::serve::Reports;
 use super::watchdog::runtime;
 
@@ -53,6 +54,7 @@ pub(crate) struct ConnectorThreads {
     connectors: Vec<Connector>,
     cluster: Contact,
     reports: Reports,
+    task_metrics: TaskMetrics,
     format: watch::Sender<u32>,
     threads: BTreeMap<TaskId, Thread>,
 }
@@ -65,11 +67,17 @@ struct Thread {
 }
 
 impl ConnectorThreads {
-    pub fn new(connectors: Vec<Connector>, cluster: Contact, reports: Reports) -> Self {
+    pub fn new(
+        connectors: Vec<Connector>,
+        cluster: Contact,
+        reports: Reports,
+        task_metrics: TaskMetrics,
+    ) -> Self {
         Self {
             connectors,
             cluster,
             reports,
+            task_metrics,
             format: watch::Sender::new(0),
             threads: BTreeMap::new(),
         }
@@ -105,7 +113,7 @@ impl ConnectorThreads {
         let (cluster, reports, runtime) = (self.cluster.clone(), self.reports.clone(), runtime()?);
         let (report, latest) =
             watch::channel(TaskReport { revision: job.revision, ..TaskReport::default() });
-        let format = self.format.subscribe();
+        let (format, task_metrics) = (self.format.subscribe(), self.task_metrics.clone());
         let work = async move || match assigned {
             AssignedTask::Run { claim } => {
                 outlive_panics(run, ConnectorTask { cluster, job, id, claim, format, report }).await
@@ -117,8 +125,10 @@ impl ConnectorThreads {
             }
         };
         let forward_reports = async move {
-            let latest = move || latest.borrow().clone();
-            while reports.send((id, latest())).await.is_ok() {
+            while let Ok(permit) = reports.reserve().await {
+                let report = latest.borrow().clone();
+                task_metrics.post(id, &report);
+                permit.send((id, report));
                 sleep(REPORT_PERIOD).await;
             }
         };

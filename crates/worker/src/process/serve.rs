@@ -121,7 +121,12 @@ impl WorkerArgs {
         let gauge = ProcessBudget::new(
             self.memory.map_or_else(|| machine_memory_bytes() / 4 * 3, |it| it.0),
         );
-        let connectors = ConnectorThreads::new(self.connectors, cluster.clone(), reports.clone());
+        let connectors = ConnectorThreads::new(
+            self.connectors,
+            cluster.clone(),
+            reports.clone(),
+            task_metrics.clone(),
+        );
         let run = {
             let (cluster, definitions, task_metrics, gauge) =
                 (cluster.clone(), definitions.to_vec(), task_metrics.clone(), gauge.clone());
