@@ -4,7 +4,7 @@
 //! Postgres. Any of those may quote a record, so the text is treated as the record itself.
 
 use crate::protocol::RecentWorkers;
-use crate::{Access, Catalog, Right};
+use crate::{Access, Catalog, Incident, Right};
 
 /// What a user is shown in place of text that may quote a record.
 const HIDDEN: &str = "the reason is shown only to users who may read the input";
@@ -30,16 +30,26 @@ impl Viewer {
     /// Hides the text that may quote records which it may not read, and escapes the rest.
     pub fn restrict_reports(&self, catalog: &Catalog, seen: &mut RecentWorkers) {
         for (task, report) in seen.workers.iter_mut().flat_map(|(beat, _)| &mut beat.reports) {
-            for error in report.error.iter_mut().chain(&mut report.awaited_schema) {
-                let reads_inputs = catalog.jobs.get(&task.job).is_some_and(|job| {
+            let reads_inputs = || {
+                let reads_each = catalog.jobs.get(&task.job).is_some_and(|job| {
                     let mut inputs = job.plan.streams.iter().filter(|it| it.access == Access::Read);
                     inputs.all(|input| self.may_read(catalog, &input.name))
                 });
-                restrict(error, reads_inputs || self.may_read(catalog, ""));
+                reads_each || self.may_read(catalog, "")
+            };
+            for error in report.error.iter_mut().chain(&mut report.awaited_schema) {
+                restrict(error, reads_inputs());
             }
             for input in &mut report.inputs {
                 if let Some(reject) = &mut input.rejects.last {
-                    restrict(&mut reject.detail, self.may_read(catalog, &input.stream));
+                    // What an operator rejects, it may explain by its state, which all inputs have made.
+                    let is_of_operator =
+                        input.returned_rejects > 0 || reject.partition == Incident::NO_PARTITION;
+                    let is_readable = match is_of_operator {
+                        true => reads_inputs(),
+                        false => self.may_read(catalog, &input.stream),
+                    };
+                    restrict(&mut reject.detail, is_readable);
                 }
             }
         }
