@@ -97,8 +97,8 @@ impl WatermarkCap {
         if mark.lead == ClockLead::default() {
             return Self::plain(mark.logged_ms as Time);
         }
-        let [logged_lead, wall_lead] =
-            [mark.lead.logged_s, mark.lead.wall_s].map(|it| 1000 * Time::from(it));
+        let leads = [mark.lead.logged_s, mark.lead.wall_ahead_s(), mark.lead.wall_behind_s()];
+        let [logged_lead, wall_lead, wall_lag] = leads.map(|it| 1000 * Time::from(it));
         let steady = (mark.logged_ms as Time).saturating_sub(logged_lead);
         // The nodes' clocks may have been put right before the producer's.
         let own_lead = timestamp.saturating_sub(steady).min(logged_lead);
@@ -110,7 +110,7 @@ impl WatermarkCap {
         let is_disproved = logged_lead > wall_lead + CLOCK_JITTER_MS;
         Self {
             steady,
-            wall: steady.saturating_add(wall_lead.min(logged_lead)),
+            wall: steady.saturating_add(wall_lead.min(logged_lead) - wall_lag),
             suspect_lead: wall_lead.max(own_lead),
             suspect_until,
             is_disproved,

@@ -63,14 +63,26 @@ pub struct SliceMeta {
 pub struct ClockLead {
     /// The logged time's lead.
     pub logged_s: u32,
-    /// That of the nodes' wall clocks.
+    /// That of the nodes' wall clocks, in two's complement. It is never negative before format 23.
     pub wall_s: u32,
+}
+
+impl ClockLead {
+    /// By how many seconds the wall clocks were ahead of the steady time, or zero if they were not.
+    pub fn wall_ahead_s(self) -> u32 {
+        self.wall_s.cast_signed().max(0).unsigned_abs()
+    }
+
+    /// By how many they were behind it, as they are after clocks that were ahead have been put right.
+    pub fn wall_behind_s(self) -> u32 {
+        self.wall_s.cast_signed().min(0).unsigned_abs()
+    }
 }
 
 /// What the wall clocks of a shard's nodes showed at one place in its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardClocks {
-    /// The clocks that are in doubt, if any are. Otherwise the steady time plus [their lead](ClockLead::wall_s).
+    /// The clocks that are in doubt, if any are. Otherwise the steady time plus [their lead](ClockLead::wall_ahead_s).
     pub wall_ms: u64,
     /// No record that the shard had logged by then has a higher stamp.
     pub last_stamp: Stamp,

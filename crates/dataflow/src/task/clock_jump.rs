@@ -91,12 +91,17 @@ pub(super) fn steady(mark: &SliceMeta) -> Time {
 
 /// What the nodes' clocks showed, or the steady time if that is later.
 fn wall(mark: &SliceMeta) -> Time {
-    steady(mark).saturating_add(1000 * Time::from(mark.lead.wall_s))
+    steady(mark).saturating_add(1000 * Time::from(mark.lead.wall_ahead_s()))
 }
 
 /// Stays the same while the steady time catches up with one leap at double speed, and rises with the next.
 fn level(mark: &SliceMeta) -> Time {
     wall(mark) - steady(mark) / 2
+}
+
+/// Whether the clocks made another leap between two slices.
+fn has_leapt_again(earlier: &SliceMeta, later: &SliceMeta) -> bool {
+    level(later) > level(earlier) + TOLERANCE_MS
 }
 
 /// Whether the clocks were put back between two slices.
@@ -124,11 +129,11 @@ impl ClockJumpCheck {
     /// Whether this slice was logged after a leap that has lasted.
     pub fn is_believed(&self, slice: &Slice) -> bool {
         let covers = |believed: &Time| level(&slice.mark) <= believed + TOLERANCE_MS;
-        slice.mark.lead.wall_s > 0 && self.believed.get(&slice.shard).is_some_and(covers)
+        slice.mark.lead.wall_ahead_s() > 0 && self.believed.get(&slice.shard).is_some_and(covers)
     }
 
     fn is_in_doubt(&self, slice: &Slice) -> bool {
-        slice.mark.lead.wall_s > 0 && !self.is_believed(slice) && !self.is_disproved(slice)
+        slice.mark.lead.wall_ahead_s() > 0 && !self.is_believed(slice) && !self.is_disproved(slice)
     }
 
     /// Gives the time at which the leap in this slice was first seen.
@@ -150,10 +155,14 @@ impl ClockJumpCheck {
         if slice.shard != trial.shard || slice.mark.stamp <= trial.mark.stamp {
             return false;
         }
-        let gain = wall(&slice.mark) - wall(&trial.mark);
+        // A further leap is no time that has passed. The steady time has then run at double speed.
+        let gain = match has_leapt_again(&trial.mark, &slice.mark) {
+            true => (steady(&slice.mark) - steady(&trial.mark)) / 2,
+            false => wall(&slice.mark) - wall(&trial.mark),
+        };
         if has_gone_back(&trial.mark, &slice.mark) {
             self.disprove(feed, slice.mark.stamp);
-        } else if gain >= millis(PROBATION) || slice.mark.lead.wall_s == 0 {
+        } else if gain >= millis(PROBATION) || slice.mark.lead.wall_ahead_s() == 0 {
             self.believe(feed);
         }
         !self.trials.contains_key(&feed)
@@ -188,12 +197,28 @@ impl ClockJumpCheck {
         inputs: &Inputs,
         step: &OperatorContext,
     ) {
-        if let Some(&(_, Input::Source { lane, inlet })) = inputs.roles.get(&slice.tag)
-            && lanes[lane].graph.inlets[inlet].is_provisional
-        {
+        let is_provisional = matches!(
+            inputs.roles.get(&slice.tag),
+            Some(&(_, Input::Source { lane, inlet })) if lanes[lane].graph.inlets[inlet].is_provisional
+        );
+        // A quiet partition that follows the log's clock waits for the same answer.
+        let mut inlets = lanes.iter().flat_map(|lane| &lane.graph.inlets);
+        if is_provisional || inlets.any(|it| it.follows_log_clock && it.clock.is_awaited()) {
             let wait = Wait::Until(self.sight(slice, step.now) + PROVISIONAL);
             let (shard, mark) = (slice.shard, slice.mark);
             self.provisional.entry(shard).or_insert(HeldSlice { shard, mark, wait });
+        }
+    }
+
+    /// Ends that wait if this later slice shows that the clocks have not kept to the leap. Another one has a wait of its own.
+    fn review_provisional(&mut self, slice: &Slice) {
+        let Entry::Occupied(trial) = self.provisional.entry(slice.shard) else { return };
+        let first = trial.get().mark;
+        if slice.mark.stamp > first.stamp && has_gone_back(&first, &slice.mark) {
+            let trial = trial.remove();
+            self.note_disproved(trial, slice.mark.stamp);
+        } else if slice.mark.lead.wall_ahead_s() > 0 && has_leapt_again(&first, &slice.mark) {
+            trial.remove();
         }
     }
 
@@ -290,6 +315,7 @@ impl Task {
         unpacker: &mut Unpacker,
     ) -> Result<bool, TaskError> {
         let now = self.step.now;
+        self.clock_jump_check.review_provisional(slice);
         if self.clock_jump_check.trials.contains_key(&feed) {
             if self.clock_jump_check.hear(feed, slice, now) {
                 self.inputs.rewind();

@@ -66,7 +66,7 @@ impl Lanes {
     fn follow_log_clock(
         &mut self,
         feed: InputGroup,
-        tick: &Slice,
+        (tick, is_believed): (&Slice, bool),
         inputs: &Inputs,
         received: &mut Table<usize, Time>,
     ) {
@@ -79,8 +79,13 @@ impl Lanes {
                 && !is_before_first_read(received, tag, tick)
             {
                 let home = inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
-                let slack = if home == tick.shard { 0 } else { FOREIGN_TICK_MS };
-                raise_partition(received, tag, clock, steady(&tick.mark) - slack);
+                let time = match home == tick.shard {
+                    // As the partition's records would, it follows a leap that has lasted.
+                    true if is_believed => tick.mark.logged_ms as Time,
+                    true => steady(&tick.mark),
+                    false => steady(&tick.mark) - FOREIGN_TICK_MS,
+                };
+                raise_partition(received, tag, clock, time);
                 self[lane].wake = Some(Duration::ZERO);
             }
         }
@@ -100,7 +105,8 @@ impl Task {
         feed: InputGroup,
         tick: &Slice,
     ) -> Result<(), TaskError> {
-        self.lanes.follow_log_clock(feed, tick, &self.inputs, &mut self.received);
+        let is_believed = self.clock_jump_check.is_believed(tick);
+        self.lanes.follow_log_clock(feed, (tick, is_believed), &self.inputs, &mut self.received);
         for (&tag, &(its_feed, input)) in &self.inputs.roles {
             if let Input::Source { lane, inlet } = input
                 && let SourceNode { idleness: Some(idleness), clock, .. } =

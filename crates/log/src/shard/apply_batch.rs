@@ -110,12 +110,12 @@ impl<'a> ApplyBatch<'a> {
     pub fn drain(
         &mut self,
         known: &mut Tags,
-        clock: &Clock,
+        (clock, format): (&Clock, u32),
         take: &mut impl FnMut(Stamp, &[Stored<'a>]),
     ) {
         self.discard_staged();
         let Some(&Staged { stamp: batch_start, .. }) = self.slices.first() else { return };
-        let (logged_ms, lead) = (clock.logged_ms(), clock.lead());
+        let (logged_ms, lead) = (clock.logged_ms(), clock.lead(format));
         let ((order, ends), mut stored, mut start) = (self.sort(), Vec::new(), 0);
         for (&tag, end) in self.tags.iter().zip(ends) {
             let places = &order[std::mem::replace(&mut start, end)..end];

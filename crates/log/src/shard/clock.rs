@@ -37,6 +37,8 @@ const MAX_STEADY_GAP_NS: u64 = MAX_JUMP_NS + MINUTE_NS;
 const MAX_STEADY_STEP_NS: u64 = 20 * SECOND_NS;
 /// Before this format, the steady time jumped whenever it was within [`MAX_JUMP_NS`] of the wall clocks.
 const CAUTIOUS_FORMAT: u32 = 21;
+/// From this format on, a record says by how much the wall clocks were behind the steady time.
+const SIGNED_LEAD_FORMAT: u32 = 23;
 /// Jobs wait this long before they follow a leap in full.
 const HARMLESS_LEAP_DURATION_NS: u64 = 30 * SECOND_NS;
 /// A job's input is refused if its producer's clock is this far ahead. That begins just short of the
@@ -182,11 +184,16 @@ impl Clock {
         self.doubted_ns.unwrap_or(self.steady_ns.saturating_add(self.wall_lead_ns)) / MILLISECOND_NS
     }
 
-    /// How far the logged time and the wall clocks are ahead of the steady time.
-    pub fn lead(&self) -> ClockLead {
+    /// How far the logged time and the wall clocks are ahead of the steady time, as a shard of this format stores it.
+    pub fn lead(&self, format: u32) -> ClockLead {
         let seconds = |lead_ns: u64| u32::try_from(lead_ns / SECOND_NS).unwrap_or(u32::MAX);
         let logged_s = seconds(self.logged_ns.saturating_sub(self.steady_ns));
-        ClockLead { logged_s, wall_s: seconds(self.wall_lead_ns) }
+        let ahead_s = seconds(self.wall_lead_ns);
+        if format < SIGNED_LEAD_FORMAT || self.doubted_ns.is_some() || self.wall_ns == 0 {
+            return ClockLead { logged_s, wall_s: ahead_s };
+        }
+        let behind_s = seconds(self.steady_ns.saturating_sub(self.wall_ns));
+        ClockLead { logged_s, wall_s: ahead_s.wrapping_sub(behind_s) }
     }
 
     /// What an operator should be told of the clocks.

@@ -280,12 +280,12 @@ impl ShardState {
         for command in proposal.commands {
             // Any other command may read the tags, or change which of them can be written.
             if effects.appended.is_full(&self.tags) || !matches!(command, Command::Append(_)) {
-                effects.appended.drain(&mut self.tags, &self.clock, &mut take);
+                effects.appended.drain(&mut self.tags, (&self.clock, self.format), &mut take);
             }
             if !self.backups.is_empty() {
                 let raised_to = command.vet_all_but_run().unwrap_or_default().max(self.last_stamp);
                 if self.backups.is_cut_due(raised_to) && !matches!(command, Command::Backup(_)) {
-                    effects.appended.drain(&mut self.tags, &self.clock, &mut take);
+                    effects.appended.drain(&mut self.tags, (&self.clock, self.format), &mut take);
                     self.pass_cuts(raised_to);
                 }
                 if command.items().is_some() && self.format >= 21 {
@@ -298,7 +298,7 @@ impl ShardState {
             outcomes.push(self.execute(command, &mut effects));
             effects.stored.drain(..).for_each(|slice| take(slice.mark.stamp, &[slice]));
         }
-        effects.appended.drain(&mut self.tags, &self.clock, &mut take);
+        effects.appended.drain(&mut self.tags, (&self.clock, self.format), &mut take);
         self.ages.note(self.clock.uptime_ms(), self.last_stamp);
         (outcomes, effects.others)
     }
@@ -434,7 +434,8 @@ impl ShardState {
         data: &'a [u8],
         effects: &mut Effects<'a>,
     ) -> SliceMeta {
-        let (stamp, logged_ms, lead) = (self.last_stamp, self.clock.logged_ms(), self.clock.lead());
+        let (stamp, logged_ms, lead) =
+            (self.last_stamp, self.clock.logged_ms(), self.clock.lead(self.format));
         let mark = SliceMeta {
             stamp,
             count,

@@ -72,6 +72,23 @@ fn a_source_that_is_steady_until_believed_never_waits_and_follows_only_a_leap_th
     }
 }
 
+#[test]
+fn a_second_leap_gains_nothing_from_the_wait_of_the_first() {
+    let define = |job: &mut Job| late_events(job, Source::json("events").steady_until_believed());
+    let mut job = rehearse(define, 1, 1);
+    job.set_log_time(NOW + LEAP);
+    for (wall_s, time) in [(LEAP_S, NOW + LEAP), (0, NOW + 1)] {
+        job.set_clock_lead(LEAP_S, wall_s);
+        job.send("events", "", &time);
+    }
+    // The clocks are wrong again just when the first wait runs out.
+    job.set_clock_lead(LEAP_S, LEAP_S);
+    job.run();
+    job.set_clock_lead(LEAP_S, 0);
+    job.send("events", "", &(NOW + 60_000));
+    assert_eq!(job.take::<Time>("late"), [0; 0]);
+}
+
 /// The late events of a plain source, if each of these is sent at its own time, with these leads.
 fn late_of(events: &[(Time, Time, [u32; 2])], crashes: bool) -> Vec<Time> {
     let mut job = rehearse(|job| late_events(job, Source::json("events")), 1, 1);

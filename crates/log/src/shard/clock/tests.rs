@@ -86,7 +86,8 @@ fn accepting_clocks_that_are_not_in_doubt_does_not_set_the_logged_time_back() {
 
 /// The leads of the logged time and of the wall clocks, in minutes.
 fn leads(clock: &Clock) -> [u32; 2] {
-    [clock.lead().logged_s, clock.lead().wall_s].map(|seconds| seconds.div_ceil(60))
+    [clock.lead(FORMAT).logged_s, clock.lead(FORMAT).wall_ahead_s()]
+        .map(|seconds| seconds.div_ceil(60))
 }
 
 #[test]
@@ -170,6 +171,16 @@ fn an_election_excuses_only_as_much_of_a_step_as_the_new_leader_saw_go_by() {
         clock.wall_lead_ns / SECOND_NS
     };
     assert_eq!([(1, FORMAT), (90, FORMAT), (1, 20)].map(lead_s), [100, 0, 0]);
+}
+
+#[test]
+fn a_record_says_how_far_corrected_clocks_are_behind_the_steady_time() {
+    let mut clock = started();
+    [6, 7, 8, 9, 4].into_iter().for_each(|wall| _ = read(&mut clock, START + wall, Some(1)));
+    let steady_s = clock.steady_ns / SECOND_NS;
+    assert!(steady_s > (START + 5) * 60);
+    assert_eq!(steady_s - u64::from(clock.lead(FORMAT).wall_behind_s()), (START + 4) * 60);
+    assert_eq!([clock.lead(FORMAT).wall_ahead_s(), clock.lead(22).wall_s], [0, 0]);
 }
 
 #[test]
