@@ -52,10 +52,7 @@ impl PortListener {
                     continue;
                 }
             };
-            let Some(slot) = connections.admit(from.ip()).await else {
-                tracing::debug!(%from, "closed a connection: its host has too many not let in");
-                continue;
-            };
+            let slot = connections.admit(from.ip()).await;
             let port = Arc::clone(&self);
             tokio::spawn(async move {
                 let admitted = slot.unless_evicted(port.admit(socket, from, slot.clone())).await;

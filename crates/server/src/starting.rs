@@ -46,7 +46,7 @@ pub async fn serve_while_starting(
             tokio::time::sleep(ACCEPT_PAUSE).await;
             continue;
         };
-        let Some(slot) = connections.admit(from.ip()).await else { continue };
+        let slot = connections.admit(from.ip()).await;
         let answer = answer(
             socket,
             slot.clone(),

@@ -39,7 +39,7 @@ pub struct Tick {
     pub last_birth: Time,
     /// The same for the next tick.
     pub next_birth: Time,
-    /// The steady time of the tick's shard.
+    /// The steady time of the tick's shard, or its logged time if no record can be behind that.
     pub time: Time,
     pub is_from_home: bool,
     /// The offset of the partition's next record.

@@ -203,7 +203,7 @@ impl ClockJumpCheck {
         );
         // A quiet partition that follows the log's clock waits for the same answer.
         let mut inlets = lanes.iter().flat_map(|lane| &lane.graph.inlets);
-        if is_provisional || inlets.any(|it| it.follows_log_clock && it.clock.is_awaited()) {
+        if is_provisional || inlets.any(|it| it.is_timed_by_log && it.clock.is_awaited()) {
             let wait = Wait::Until(self.sight(slice, step.now) + PROVISIONAL);
             let (shard, mark) = (slice.shard, slice.mark);
             self.provisional.entry(shard).or_insert(HeldSlice { shard, mark, wait });

@@ -21,6 +21,11 @@ use crate::task::inputs::Inputs;
 use crate::task::lanes::Lanes;
 use tagline_state::Table;
 
+/// The time of a tick. A partition that the log times follows a leap that has lasted, as its records would.
+fn logged_or_steady(tick: &Slice, follows_leap: bool) -> Time {
+    if follows_leap { tick.mark.logged_ms as Time } else { steady(&tick.mark) }
+}
+
 impl Lanes {
     /// Does all that is due in the first stage, before its clocks rise without a record. Says no if the turn was over first.
     pub(super) fn settle_first_stage(&mut self, step: &mut OperatorContext) -> bool {
@@ -80,9 +85,7 @@ impl Lanes {
             {
                 let home = inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
                 let time = match home == tick.shard {
-                    // As the partition's records would, it follows a leap that has lasted.
-                    true if is_believed => tick.mark.logged_ms as Time,
-                    true => steady(&tick.mark),
+                    true => logged_or_steady(tick, is_believed),
                     false => steady(&tick.mark) - FOREIGN_TICK_MS,
                 };
                 raise_partition(received, tag, clock, time);
@@ -116,12 +119,14 @@ impl Task {
             {
                 let (reading, furthest) =
                     (take::<Reading>(&mut &tick.data[..])?, self.inputs.furthest(tag));
+                let is_from_home = furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard;
+                let follows_log = is_believed && is_from_home && idleness.timeout == 0;
                 idleness.take(Tick {
                     age: Time::try_from(reading.passed_ms).unwrap_or(Time::MAX),
                     last_birth: self.aging.birth(),
                     next_birth: Time::try_from(reading.bound_ms).unwrap_or(Time::MAX),
-                    time: steady(&tick.mark),
-                    is_from_home: furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard,
+                    time: logged_or_steady(tick, follows_log),
+                    is_from_home,
                     offset: furthest.map_or(0, |(reached, _)| reached.offset),
                     limit: self.announcement_receiver.idle_limit(tag),
                 });

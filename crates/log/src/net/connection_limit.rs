@@ -103,11 +103,10 @@ impl Connections {
         by_round.into_iter().rev().take(count).map(|(_, endpoints)| endpoints).collect()
     }
 
-    /// Makes room for a new connection, unless `host` has its share of strangers already.
-    pub async fn admit(self: &Arc<Self>, host: IpAddr) -> Option<ConnectionPermit> {
-        let strangers = self.table.lock().strangers_by_host.get(&host).copied();
-        if self.is_secured && strangers >= Some(MAX_STRANGERS_PER_HOST) {
-            return None;
+    /// Makes room for a new connection.
+    pub async fn admit(self: &Arc<Self>, host: IpAddr) -> ConnectionPermit {
+        if self.is_secured {
+            self.table.lock().make_room_among_strangers_of(host);
         }
         let limit = max_connections();
         // A silent stranger of an open node holds no memory, and may be a client that is just early.
@@ -139,11 +138,26 @@ impl Connections {
         table.strangers.insert(id, host);
         *table.strangers_by_host.entry(host).or_default() += 1;
         let (accepted, connections) = (std::time::Instant::now(), Arc::clone(self));
-        Some(ConnectionPermit(Arc::new(Place { id, accepted, activity, connections })))
+        ConnectionPermit(Arc::new(Place { id, accepted, activity, connections }))
     }
 }
 
 impl Table {
+    /// Tells the host's oldest stranger to close, if the host has its share of them.
+    fn make_room_among_strangers_of(&self, host: IpAddr) {
+        if self.strangers_by_host.get(&host).is_none_or(|&it| it < MAX_STRANGERS_PER_HOST) {
+            return;
+        }
+        let own = self.strangers.iter().filter(|it| *it.1 == host).map(|(id, _)| &self.open[id]);
+        let mut staying = own.filter(|it| !it.eviction.is_closed());
+        if let Some(oldest) = staying.next()
+            && staying.count() + 1 >= MAX_STRANGERS_PER_HOST
+        {
+            oldest.eviction.close();
+            EVICTED.fetch_add(1, Relaxed);
+        }
+    }
+
     /// Tells a few to close, so that many newcomers share the cost of the search. Strangers go
     /// first if they are many. If they are few, they are likely to be the newcomers themselves.
     fn evict(&self, limit: usize) {

@@ -161,8 +161,11 @@ fn only_a_members_certificate_gets_a_connection_relayed() {
 fn a_host_gets_only_so_many_silent_connections_and_not_for_long() {
     let rig = Harness::start(1, 0);
     let address = &rig.addresses[0];
-    let silent = Vec::from_iter((0..MAX_STRANGERS_PER_HOST).map(|_| plain(address)));
-    assert_eq!(last_words(plain(address), &peers_hello(None)), "");
+    let began = std::time::Instant::now();
+    let mut silent = Vec::from_iter((0..MAX_STRANGERS_PER_HOST).map(|_| plain(address)));
+    assert_ne!(last_words(plain(address), &peers_hello(None)), "", "a newcomer is answered");
+    assert_eq!(last_words(silent.remove(0), &[]), "");
+    assert!(began.elapsed() < tagline_log::net::ADMISSION_TIME, "the oldest has made room");
     silent.into_iter().for_each(|it| assert_eq!(last_words(it, &[]), ""));
     eventually("there is room again", || run(&mut rig.as_user("rob"), "status").is_ok());
 }
