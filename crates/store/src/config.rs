@@ -23,6 +23,8 @@ pub struct StoreConfig {
     pub is_read_only: bool,
     /// Whether the write-ahead log is written past the page cache where that can be done, and then read back into it.
     pub is_wal_direct: bool,
+    /// Whether new tables end with parity pages. Only tests turn it off, to make tables as earlier releases did.
+    pub has_parity: bool,
     /// The size at which a segment is full.
     pub segment_bytes: u64,
     /// The store reports its space as if the disk were no bigger than this.
@@ -65,6 +67,7 @@ impl Default for StoreConfig {
             disk_id: DiskId::default(),
             is_read_only: false,
             is_wal_direct: true,
+            has_parity: true,
             segment_bytes: 32 * MIB,
             max_disk_bytes: None,
             low_space_bytes: 1024 * MIB,
@@ -94,6 +97,7 @@ impl StoreConfig {
             disk_id: DiskId::default(),
             is_read_only: false,
             is_wal_direct: true,
+            has_parity: true,
             segment_bytes: 4 * KIB,
             max_disk_bytes: None,
             low_space_bytes: 96 * KIB,

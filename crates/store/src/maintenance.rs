@@ -299,8 +299,9 @@ impl Store {
         runs: Vec<(ShardGeneration, Tag, Run)>,
     ) -> TableCompaction {
         let (number, trims) = (self.next_table(), self.shards.trims());
-        let parity = Parity::new(self.pages.payload_bytes());
-        TableCompaction::new(number, inputs, runs, trims, parity, &self.config)
+        let mut table = TableCompaction::new(number, inputs, runs, trims, &self.config);
+        table.parity = self.config.has_parity.then(|| Parity::new(self.pages.payload_bytes()));
+        table
     }
 
     /// Accounts for a step, and returns how much it wrote.

@@ -85,8 +85,8 @@ pub(super) struct TableCompaction {
     builder: TableBuilder,
     /// How much of the builder's pending payload has been written.
     flushed: usize,
-    /// Of the pages that have been written.
-    parity: Parity,
+    /// Of the pages that have been written, if the table is to have any.
+    pub parity: Option<Parity>,
     /// About how long the table will be, from when the pieces are listed until this is taken.
     pub forecast_bytes: Option<u64>,
     /// A file that is to be renamed to the table, and written over.
@@ -107,7 +107,6 @@ impl TableCompaction {
         inputs: Vec<Input>,
         runs: Vec<(ShardGeneration, Tag, Run)>,
         trims: Trims,
-        parity: Parity,
         config: &StoreConfig,
     ) -> Self {
         let packed_bytes: usize = runs.iter().map(|(.., run)| run.packed.len()).sum();
@@ -122,7 +121,7 @@ impl TableCompaction {
             pieces: None,
             builder: TableBuilder::new(number, config.page_bytes, config.block_slices),
             flushed: 0,
-            parity,
+            parity: None,
             forecast_bytes: None,
             spare: None,
             pages_written: 0,
@@ -174,10 +173,12 @@ impl TableCompaction {
             pages.pack((file, self.pages_written), [payload], |_| 0, &mut buffer);
             let mut end = self.pages_written + pages.count_for(payload.len());
             let mut parity = self.parity.clone();
-            parity.add(payload);
-            if pieces.is_empty() && payload.len() == rest.len() {
-                parity.pack(pages, (file, end), &mut buffer);
-                end += Parity::PAGES;
+            if let Some(parity) = &mut parity {
+                parity.add(payload);
+                if pieces.is_empty() && payload.len() == rest.len() {
+                    parity.pack(pages, (file, end), &mut buffer);
+                    end += Parity::PAGES;
+                }
             }
             pages.disk.write(file, pages.start_of(self.pages_written), &buffer)?;
             synced(pages.disk.sync(file))?;

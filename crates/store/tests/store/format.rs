@@ -10,7 +10,7 @@ use crate::harness::{Harness, identity, tag};
 
 fn used_disk() -> MemoryDisk {
     let disk = MemoryDisk::new(0);
-    let mut rig = Harness::on(&disk);
+    let mut rig = Harness::without_parity(Arc::new(disk.clone()), StoreConfig::tiny());
     (0..40).for_each(|it| drop(rig.write(&[(tag(0), 100), (tag(1 + it % 2), 7)])));
     rig.settle();
     disk

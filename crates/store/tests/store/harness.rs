@@ -110,6 +110,11 @@ impl Harness {
         Self::with(Arc::new(disk.clone()), StoreConfig::tiny())
     }
 
+    /// Its tables are like those of earlier releases, so nothing in them is mended.
+    pub fn without_parity(disk: Arc<dyn Disk>, config: StoreConfig) -> Self {
+        Self::with(disk, StoreConfig { has_parity: false, ..config })
+    }
+
     pub fn with(disk: Arc<dyn Disk>, config: StoreConfig) -> Self {
         let (read_bytes, removed_bytes, unreadable) = Default::default();
         let disk = Arc::new(Metered { disk, read_bytes, removed_bytes, unreadable });

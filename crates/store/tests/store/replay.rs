@@ -121,7 +121,7 @@ fn a_bad_sector_in_one_manifest_is_written_over_and_with_one_in_each_the_opening
 /// A store with some slices, in whose files of the chosen kinds reads have just begun to fail.
 fn with_failing_reads(fails: fn(&FileName) -> bool) -> (Arc<BadSectors>, Harness, Vec<Slice>) {
     let disk = Arc::new(BadSectors(MemoryDisk::new(0), Mutex::default()));
-    let mut rig = Harness::with(disk.clone(), StoreConfig::tiny());
+    let mut rig = Harness::without_parity(disk.clone(), StoreConfig::tiny());
     let slices = Vec::from_iter((0..20).flat_map(|_| rig.write(&[(tag(0), 30)])));
     rig.settle();
     *disk.1.lock() = disk.list().unwrap().into_keys().filter(fails).collect();

@@ -52,7 +52,7 @@ fn large_slices_that_stay_live_are_written_only_once() {
 
 #[test]
 fn entries_in_value_logs_are_never_rewritten_however_their_lives_differ() {
-    let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), brisk());
+    let mut rig = Harness::without_parity(Arc::new(MemoryDisk::new(0)), brisk());
     let mut kept = Vec::new();
     for _ in 0..1000 {
         for (key, life) in [(0, 150), (1, 900), (2, u64::MAX)] {
@@ -70,15 +70,19 @@ fn entries_in_value_logs_are_never_rewritten_however_their_lives_differ() {
 }
 
 #[test]
-fn at_the_usual_sizes_the_index_and_its_parity_add_under_a_thousandth_to_what_is_written() {
-    let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), StoreConfig::default());
-    for key in (0..3).cycle().take(1500) {
-        rig.value_log_key = Some(key);
-        rig.write(&[(tag(key), 50_000)]);
-    }
-    rig.wait(Duration::from_secs(120));
-    let usage = rig.store.usage();
-    assert!((1..usage.written_bytes / 1000).contains(&usage.rewritten_bytes), "{usage:?}");
+fn at_the_usual_sizes_parity_adds_under_a_thousandth_to_what_is_written() {
+    let [without, with] = [false, true].map(|has_parity| {
+        let config = StoreConfig { has_parity, ..StoreConfig::default() };
+        let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), config);
+        for key in (0..3).cycle().take(1500) {
+            rig.value_log_key = Some(key);
+            rig.write(&[(tag(key), 50_000)]);
+        }
+        rig.wait(Duration::from_secs(120));
+        rig.store.usage()
+    });
+    let parity_bytes = with.rewritten_bytes - without.rewritten_bytes;
+    assert!((1..with.written_bytes / 1000).contains(&parity_bytes), "{with:?}, {without:?}");
 }
 
 #[test]
@@ -86,7 +90,7 @@ fn a_store_with_room_to_spare_lets_slices_die_where_they_are_and_one_without_mov
     let rewritten_bytes = |max_disk_bytes| {
         let (roomy_settle_time, low_space_bytes) = (Duration::from_secs(8), 1 << 20);
         let config = StoreConfig { max_disk_bytes, roomy_settle_time, low_space_bytes, ..brisk() };
-        let mut rig = Harness::with(Arc::new(MemoryDisk::new(0)), config);
+        let mut rig = Harness::without_parity(Arc::new(MemoryDisk::new(0)), config);
         for _ in 0..2000 {
             rig.write(&[(tag(0), 20_000), (tag(1), 6000)]);
             for (tag, life) in [(tag(0), 50), (tag(1), 600)] {
@@ -331,7 +335,7 @@ fn a_trim_makes_room_even_when_nothing_can_be_written() {
 #[test]
 fn a_store_that_opens_without_room_for_its_first_cut_says_that_it_is_stuck() {
     let disk = MemoryDisk::new(0);
-    let mut rig = Harness::on(&disk);
+    let mut rig = Harness::without_parity(Arc::new(disk.clone()), StoreConfig::tiny());
     (0..100).for_each(|_| drop(rig.write(&[(tag(0), 1000)])));
     rig.settle();
     disk.set_capacity(disk.used_bytes() + 20_000);
@@ -342,7 +346,7 @@ fn a_store_that_opens_without_room_for_its_first_cut_says_that_it_is_stuck() {
     }
     disk.crash();
     disk.set_capacity(disk.used_bytes());
-    let mut rig = Harness::on(&disk);
+    let mut rig = Harness::without_parity(Arc::new(disk.clone()), StoreConfig::tiny());
     rig.store.append(SHARD, vec![entry(1, 101, "x")]);
     rig.settle();
     assert!(rig.store.synced() < rig.store.written());
