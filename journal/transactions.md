@@ -45,7 +45,7 @@ another transaction may get the staging tag that a moved cursor points to.
 group's shard can be down. Putting the offsets themselves in the notice lets a late request of one transaction land in the next. So a notice has only an id, and is staged only into that transaction's slot.
 
 **A job that takes over a topic waits, and aborts nothing.** Flink counts a checkpointed transaction as committed, so an abort would lose its records. Refusing the shard's policy would have stopped retention there. The shard takes the policy and
-says that batches are still staged, and the controller asks again. Meanwhile other edits that concern that shard are not confirmed either.
+says that batches are still staged, and the controller asks again. At first, other edits that concerned that shard [were not confirmed either](bugs/open-transaction-blocks-other-edits.md).
 
 **A batch that finds no slot gets `INVALID_PRODUCER_EPOCH`.** Kafka's error for a missing partition is `INVALID_TXN_STATE`. But here a well-behaved client meets this only after a timeout or a rebalance has aborted it, which Kafka reports by the epoch.
 
@@ -108,7 +108,7 @@ Most urgent first.
    A restore in the middle of both a move and a commit has been played only in the simulator, where the test stands in for the controller.
 3. **Say why producers are refused.** A shard keeps room for the copies of its staged batches, and `status` does not call that disk full. Put the staged bytes in `ReplicaStatus`, and warn when they exceed the node's room.
 4. **Count publishing in the memory budgets.** Each slot that is being published holds a piece of 2 MiB and a read window of 1 MiB. A node copies 32 pieces for a shard at a time, besides the first piece of each commit that a client waits for.
-5. **Let other edits pass a job that waits.** While a shard reports staged batches for a new job's output, none of its other edits is confirmed.
+5. **Let other jobs pass a job that waits.** While a shard reports staged batches for a new job's output, no other change to a job's output there is confirmed.
 6. **Report the transactions that a lossy recovery tears.** They are only logged.
 7. **Speed.** Staged batches and pieces use neither the value log nor deferred applying.
 8. **The second transaction protocol (KIP-890).** Until then, late requests are [told by their connections](bugs/delayed-produce-makes-an-aborted-record-visible.md).

@@ -10,8 +10,10 @@
 
 A connection shows that by repeating a batch that was refused on it, which a client that has given it up never does. KafkaJS repeats a request that has timed out on the same connection, so its connection is closed instead.
 
+Sarama is exempt. With the rule, six of ten runs of Sarama 1.45 failed a transaction soon after an abort, with no fault, because its retries overtake its later batches. It takes a new epoch after a failed batch if its `Version` is 2.5 or later. With an earlier one, its delayed batch can still land in the next transaction.
+
 **Options that fail.** To close every client's connection after an abort would be simpler. But librdkafka doubles its pause between connections up to ten seconds, so a program that often aborts would crawl. KIP-890 raises the epoch at each abort, but only Java and franz-go speak it.
 
-**Tests.** The case, the unit tests of that file, and the generated clients of `crates/tagline/tests/kafka/transactions/unruly_clients.rs`.
+**Tests.** The case, the unit tests of that file, `sarama_is_not_asked_to_repeat_a_batch_after_an_abort`, and the generated clients of `crates/tagline/tests/kafka/transactions/unruly_clients.rs`.
 
 **Cost.** After each abort, a producer waits for one retry at each node that it writes to. A proxy that connects to the node only once it has a request still defeats the rule.

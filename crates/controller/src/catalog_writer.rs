@@ -135,7 +135,10 @@ impl CatalogWriter {
     fn growth(&self, change: &Change) -> Growth {
         let (most_bytes, is_exact) = match change {
             Change::Served(_) => (0, true),
-            Change::StreamGone(_) | Change::AccountGone(_) | Change::Enforced(..) => (0, false),
+            Change::StreamGone(_)
+            | Change::AccountGone(_)
+            | Change::Enforced(..)
+            | Change::EnforcedButStaged(_) => (0, false),
             Change::Stream(new) if let Some(old) = self.ahead.stream_in(new.space) => {
                 let mut after = self.ahead.clone();
                 after.apply(change);

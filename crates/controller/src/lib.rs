@@ -510,6 +510,12 @@ impl Controller {
         self.catalog_writer.stage(change);
     }
 
+    /// The same, if the answer was [`StillStaged`](tagline_log::Answer::StillStaged).
+    pub fn handle_still_staged(&mut self, shard: ShardId) {
+        let change = self.policy_rollout.handle_still_staged(self.catalog_writer.ahead(), shard);
+        self.catalog_writer.stage(change);
+    }
+
     /// The next reply to send.
     pub fn poll_reply(&mut self) -> Option<(Asker, Reply)> {
         self.replies.pop_front()

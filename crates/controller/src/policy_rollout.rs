@@ -108,12 +108,22 @@ impl PolicyRollout {
         let version = self.sent.remove(&shard)?;
         let Err(failure) = outcome else {
             self.taken.insert(shard, version);
-            let is_awaited = ahead.unenforced().any(|it| it.0 == shard && it.1 <= version);
+            let is_awaited = !ahead.enforced_by(shard, version, false).is_empty();
             return is_awaited.then_some(Change::Enforced(shard, version));
         };
         self.failed.insert(shard);
         let Failure::Refused(Refusal::StalePolicy(seen)) = failure else { return None };
         (ahead.version < seen && seen <= MAX_VERSION).then_some(Change::SkipVersion(seen))
+    }
+
+    /// The shard has taken the policy, but a job must not start while a transaction can still publish to its output. So
+    /// the shard is asked again, and only the other edits are confirmed.
+    pub fn handle_still_staged(&mut self, ahead: &Catalog, shard: ShardId) -> Option<Change> {
+        let version = self.sent.remove(&shard)?;
+        self.failed.insert(shard);
+        let is_awaited =
+            ahead.format() >= 23 && !ahead.enforced_by(shard, version, true).is_empty();
+        is_awaited.then_some(Change::EnforcedButStaged((shard, version)))
     }
 }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use tagline_log::{
-    Appended, Client, Command, Failure, NodeId, ReadSpec, Record, ShardId, Stamp, Writer, WriterId,
-    WriterSpec,
+    Answer, Appended, Client, Command, Failure, NodeId, ReadSpec, Record, ShardId, Stamp, Writer,
+    WriterId, WriterSpec,
 };
 use tagline_metadata::{CATALOG_TAG, Catalog, Entry, Settings};
 use tokio::task::JoinSet;
@@ -35,7 +35,7 @@ pub(super) struct CatalogLog {
     recall: Redial,
     rollback_check: RollbackCheck,
     /// The policies that shards have yet to answer.
-    policies: JoinSet<(ShardId, Result<(), Failure>)>,
+    policies: JoinSet<(ShardId, Result<Answer, Failure>)>,
     epoch: Instant,
 }
 
@@ -95,7 +95,7 @@ impl CatalogLog {
         self.recall.poll(&self.client, &self.controller);
         while let Some((shard, policy)) = self.controller.poll_policy() {
             let outcome = self.client.call(shard, Command::Enforce(policy.into()));
-            self.policies.spawn(async move { (shard, outcome.await.and_then(confirmation)) });
+            self.policies.spawn(async move { (shard, outcome.await) });
         }
         while let Some(draft) = self.controller.poll_draft() {
             let appended = self.writer.append(Record::new().with(CATALOG_TAG, draft.data)).await;
@@ -112,7 +112,10 @@ impl CatalogLog {
             Some(saved) = oldest => saved?.stamp,
             Some(answered) = self.policies.join_next() => {
                 let (shard, outcome) = answered.expect("a call does not panic");
-                self.controller.handle_enforced(shard, outcome);
+                match outcome {
+                    Ok(Answer::StillStaged(())) => self.controller.handle_still_staged(shard),
+                    outcome => self.controller.handle_enforced(shard, outcome.map(drop)),
+                }
                 return Ok(());
             }
             Some(later) = self.rollback_check.next() => {
@@ -179,9 +182,4 @@ async fn inherit(
         sleep(UNDECODABLE_PAUSE).await;
     }
     Some((catalog, Some(run?)))
-}
-
-/// A job must not start while a transaction can still publish to its output, so the shard is asked again.
-fn confirmation(answer: tagline_log::Answer) -> Result<(), Failure> {
-    (answer == tagline_log::Answer::Done).then_some(()).ok_or(Failure::Unknown)
 }

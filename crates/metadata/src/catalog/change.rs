@@ -79,6 +79,9 @@ pub enum Change {
     /// Sets [`Catalog::followed_registry`].
     #[serde(with = "tagline_log::VariantSince::<22>")]
     FollowRegistry(Option<crate::FollowedRegistry>),
+    /// The same as [`Change::Enforced`], but transactions may still publish to jobs' outputs there.
+    #[serde(with = "tagline_log::VariantSince::<23>")]
+    EnforcedButStaged((ShardId, u64)),
 }
 
 impl Catalog {
@@ -194,7 +197,8 @@ impl Catalog {
             Change::AccountGone(name) => drop(self.accounts.remove(&name)),
             Change::Draining(id, true) => _ = self.draining.insert(id),
             Change::Draining(id, false) => _ = self.draining.remove(&id),
-            Change::Enforced(shard, version) => self.note_enforced(shard, version),
+            Change::Enforced(shard, version) => self.note_enforced(shard, version, false),
+            Change::EnforcedButStaged((shard, version)) => self.note_enforced(shard, version, true),
             Change::Served(token) => {
                 self.served.push_back(token);
                 if self.served.len() > SERVED_TOKENS {

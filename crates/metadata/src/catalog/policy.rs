@@ -119,10 +119,20 @@ impl Catalog {
         self.unenforced.insert(subject, Unenforced { version: self.version, shards });
     }
 
-    pub(super) fn note_enforced(&mut self, shard: ShardId, version: u64) {
-        let is_met = |it: &Unenforced| it.version <= version && it.shards.contains(&shard);
-        let met = self.unenforced.iter().filter(|(_, it)| is_met(it));
-        for subject in Vec::from_iter(met.map(|(subject, _)| subject.clone())) {
+    /// The subjects that wait no longer for a shard which has taken this version. If transactions have batches staged
+    /// for a job's output there, the changes to jobs' outputs go on waiting.
+    pub fn enforced_by(&self, shard: ShardId, version: u64, is_staged: bool) -> Vec<Subject> {
+        let is_output = |subject: &Subject| matches!(subject, Subject::Stream(name) if self.stream(name).is_some_and(|it| it.owner.is_some()));
+        let met = self.unenforced.iter().filter(|(subject, it)| {
+            it.version <= version
+                && it.shards.contains(&shard)
+                && !(is_staged && is_output(subject))
+        });
+        met.map(|(subject, _)| subject.clone()).collect()
+    }
+
+    pub(super) fn note_enforced(&mut self, shard: ShardId, version: u64, is_staged: bool) {
+        for subject in self.enforced_by(shard, version, is_staged) {
             let shards = &mut self.unenforced[&subject].shards;
             shards.remove(&shard);
             if shards.is_empty() {

@@ -354,6 +354,24 @@ fn an_abort_of_librdkafka_succeeds_if_its_transaction_never_opened() {
 }
 
 #[test]
+fn sarama_is_not_asked_to_repeat_a_batch_after_an_abort() {
+    let cluster = Cluster::start(&[]);
+    let (mut teller, mut old) = (cluster.teller("teller", LONG_MS), cluster.leader());
+    cluster.with_leader(|wire| teller.write(wire, "aborted"));
+    cluster.end(teller, false).unwrap();
+    cluster.with_leader(|wire| teller.add(wire, &[0])?[0]);
+    let told = [("a", 30_000), ("b", 10_000)].map(|(value, timeout_ms)| {
+        let mut request = teller.produce_request(value).with_timeout_ms(timeout_ms);
+        let records = &mut request.topic_data[0].partition_data[0].records;
+        let mut bytes = records.take().unwrap().to_vec();
+        tagline_batch::set_leader_epoch(&mut bytes, 0);
+        *records = Some(bytes.into());
+        offsets(old.call(&request).unwrap())[0]
+    });
+    assert_eq!(told, [Err(NotEnoughReplicas), Ok(0)]);
+}
+
+#[test]
 fn offsets_that_are_deleted_just_after_their_commit_stay_deleted() {
     let cluster = Cluster::start(&[]);
     let teller = cluster.teller("teller", LONG_MS);
@@ -489,6 +507,10 @@ fn a_job_does_not_start_on_an_output_to_which_a_transaction_may_still_commit() {
         refusal.contains("transaction") && !is_placed(&cluster.cli().status().unwrap()),
         "{refusal}"
     );
+    for verb in ["create", "delete", "create"] {
+        cluster.cli().run(&["stream", verb, "other"]).expect("other edits do not wait");
+    }
+    assert!(!is_placed(&cluster.cli().status().unwrap()));
     cluster.end(teller, false).unwrap();
     cluster.cli().wait_until("its tasks are placed", PATIENCE, is_placed).unwrap();
 }

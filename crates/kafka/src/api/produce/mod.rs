@@ -74,7 +74,7 @@ pub async fn start<'a>(
     caller.is_pressing.store(is_pressing || frame.len() >= FULL_REQUEST_BYTES, Relaxed);
     let timeout = millis(timeout_ms).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
     let sent = if is_transactional {
-        let sent = Box::pin(staging::submit(caller, parcels, timeout)).await;
+        let sent = Box::pin(staging::submit(caller, &request, parcels, timeout)).await;
         sent.into_iter().map(|(places, fates)| (places, Either::Right(fates))).collect()
     } else {
         let rest_bytes = hand_over(caller, &mut parcels);

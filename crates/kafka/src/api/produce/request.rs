@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
+use tagline_batch::Batch;
 use uuid::Uuid;
 
 use crate::api::{check_width, undecodable};
@@ -49,6 +50,13 @@ impl<'a> Request<'a> {
     /// Whether it has KafkaJS's default client id or its default timeout.
     pub fn has_default_of_kafkajs(&self) -> bool {
         self.client_id == b"kafkajs" || self.timeout_ms == 30_000 && self.client_id != b"sarama"
+    }
+
+    /// Whether it has Sarama's default client id or its default timeout, and its leader epoch of 0.
+    pub fn has_default_of_sarama(&self) -> bool {
+        let first = self.topics.iter().flat_map(Topic::partitions).next();
+        (self.client_id == b"sarama" || self.timeout_ms == 10_000 && self.client_id != b"kafkajs")
+            && first.is_some_and(|it| Batch::parse(it.1).is_ok_and(|it| it.leader_epoch() == 0))
     }
 
     /// It counts topics and partitions in `things`, and stops at too many.

@@ -11,16 +11,22 @@ use tagline_log::transaction::{Producer, Stage, TransactionRefusal};
 use tagline_log::{Client, Failure, PublishItem, Refusal, ShardId};
 
 use super::packer::{Parcel, Places};
+use super::request::Request;
 use super::{Fates, MAX_BATCH_BYTES};
 use crate::accumulator::{AppendResult, ProducedBatch};
 use crate::api::ClientContext;
+use crate::compat::Library;
 use crate::headroom::WriteTurns;
 
 pub async fn submit(
     caller: &ClientContext<'_>,
+    request: &Request<'_>,
     parcels: Vec<Parcel>,
     timeout: Duration,
 ) -> Vec<(Places, BoxFuture<'static, Fates>)> {
+    // Sarama's retries overtake each other, so one that is asked for without need would fail its transaction. It never
+    // reuses numbers, and from Kafka's version 2.5 on it takes a new epoch after any batch that it has given up.
+    let is_believed = *caller.library.lock() == Library::Other && request.has_default_of_sarama();
     let mut turns =
         (!caller.feeds_job.load(Relaxed)).then(|| WriteTurns::new(Instant::now(), timeout));
     let (client, mut sent) = (caller.broker.host.client.with_patience(timeout), Vec::new());
@@ -31,7 +37,7 @@ pub async fn submit(
                 let bytes = items.iter().map(|it| it.data.len()).sum();
                 turns.wait(&caller.broker.headroom, bytes).await;
             }
-            calls.push(stage(caller, &client, shard, producer, items));
+            calls.push(stage(caller, &client, shard, (producer, is_believed), items));
         }
         sent.push((places, join_all(calls).map(|fates| Ok(fates.concat())).boxed()));
     }
@@ -53,7 +59,7 @@ fn stage(
     caller: &ClientContext<'_>,
     client: &Client,
     shard: ShardId,
-    producer: Producer,
+    (producer, is_believed): (Producer, bool),
     mut items: Vec<PublishItem>,
 ) -> impl Future<Output = Vec<AppendResult>> + use<> {
     let (transactions, doubted) =
@@ -69,7 +75,8 @@ fn stage(
     let mut stage = Stage::new(caller.user(), producer, items);
     // Batches have checksums from format 23 on.
     if parts[0].1.evidence.checksum.is_some() {
-        stage = stage.not_before(transactions.late_requests.lock().not_before(producer, via));
+        let shown = || transactions.late_requests.lock().not_before(producer, via);
+        stage = stage.not_before(if is_believed { u64::MAX } else { shown() });
     }
     client.stage(caller.broker.host.node, shard, stage).map(move |fates| {
         let fates = match fates {
