@@ -173,7 +173,12 @@ impl<V: Version> Join<V> {
             return Novelty::New;
         }
         let (tolerance, charges) = (self.tolerance(), self.charges.as_mut());
-        match charges.map_or(Novelty::TooOld, |it| it.check_within(key, ts, tolerance)) {
+        let check = |charges: &mut Once<_, _>| match charges.check_within(key, ts, tolerance) {
+            // The rule refuses by the impression's own time.
+            Novelty::TooOld if ts > charges.floor() => Novelty::New,
+            novelty => novelty,
+        };
+        match charges.map_or(Novelty::TooOld, check) {
             // Had it come before, the index would still have it.
             Novelty::TooOld if ts > self.latest_dropped() && Some(self.expiry(ts)) > old => {
                 Novelty::New

@@ -16,7 +16,7 @@
 //! replay gives all but what can be [fetched on demand](super::block_store), or else zero.
 
 use std::cell::RefMut;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use tagline_log::{Position, Stamp, Tag};
@@ -120,6 +120,8 @@ pub struct Changelog {
     scratch: Vec<u8>,
     /// Whether the task has further stores, whose deltas a replay passes over.
     is_partial: bool,
+    /// The annexes that a replay has met, and that it does not have.
+    unknown_annexes: BTreeSet<usize>,
 }
 
 /// Shows `visit` each delta of a commit with its store's number. Gives the reach, and the recent stamp.
@@ -161,6 +163,7 @@ impl Changelog {
             unsaved: VecDeque::new(),
             scratch: Vec::new(),
             is_partial: false,
+            unknown_annexes: BTreeSet::new(),
         }
     }
 
@@ -192,6 +195,12 @@ impl Changelog {
             is_partial: self.is_partial,
             ..Self::new(self.stores, added)
         }
+    }
+
+    /// Whether a replay has passed over the annex in a slot of this arena.
+    pub fn lacks_annex(&self, arena: &SharedStore, slot: usize) -> bool {
+        let number = self.number_of(arena).map(|host| FIRST_ANNEX + host * ANNEX_SLOTS + slot);
+        number.is_some_and(|it| self.unknown_annexes.contains(&it))
     }
 
     fn first_annex(&self) -> usize {
@@ -417,7 +426,10 @@ impl Changelog {
         let (reach, _) = parse(input, |store, delta| match self.logged_as(store) {
             Some(store) => store.borrow_mut().apply(place, delta),
             // An upgrade of the job has dropped it.
-            None if store >= FIRST_ANNEX => Ok(()),
+            None if store >= FIRST_ANNEX => {
+                self.unknown_annexes.insert(store);
+                Ok(())
+            }
             None => self.is_partial.then_some(()).ok_or(DecodeError),
         })?;
         self.unsaved.clear();

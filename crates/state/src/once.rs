@@ -121,7 +121,8 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
         self.check_within(key, time, 0)
     }
 
-    /// The same, but the key counts as seen if one of its remembered times differs by at most `tolerance`.
+    /// The same, but the key counts as seen if one of its remembered times differs by at most `tolerance`. It is
+    /// too old if any such time may have been forgotten.
     pub fn check_within<Q>(&mut self, key: &Q, time: Time, tolerance: u64) -> Novelty
     where
         Q: Lookup<K> + ?Sized,
@@ -130,7 +131,9 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
             || !self.times.get_archived(key, around(time, tolerance)).is_empty()
         {
             Novelty::Seen
-        } else if time <= self.floor() {
+        } else if time.saturating_sub_unsigned(tolerance).max(time.min(Time::MIN + 1))
+            <= self.floor()
+        {
             Novelty::TooOld
         } else {
             Novelty::New

@@ -31,8 +31,13 @@ impl UntypedTable {
         [self.0.store(), self.0.overflow()]
     }
 
+    /// Whether a key for which it finds no value has none. That is not so if some entries are in another changelog.
+    pub fn is_complete(&self) -> bool {
+        self.0.overflow().borrow().has_all_blocks()
+    }
+
     /// The value of an encoded key.
     pub fn get(&mut self, key: &[u8]) -> Option<UntypedValue> {
-        self.0.get(key).map(|value| value.clone())
+        self.0.try_prefetch(key).then(|| self.0.get(key))?.map(|value| value.clone())
     }
 }

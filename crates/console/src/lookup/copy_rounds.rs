@@ -96,7 +96,7 @@ impl Rounds {
                     continue;
                 }
                 Some(found) => found.map(|it| it.unwrap_or(LookupResult::NoEntry)),
-                None => Ok(self.replica.not_found()),
+                None => self.replica.not_found(),
             };
             drop(lookup.reply.send(answer.map_err(Into::into)));
         }

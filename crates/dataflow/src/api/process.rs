@@ -116,6 +116,7 @@ pub trait Process: 'static {
 
     /// Announces all that [`Process::answer`] will read in maps that are on demand, and in archives. It is called again
     /// whenever something has had to be fetched, so it may stop at the first key that is not here. No event waits for those.
+    /// What it leaves out is fetched when the answer comes to it, at one round trip for each piece.
     fn prefetch_answer(&mut self, _key: &Self::Key) {}
 
     /// Whether it has [unfinished](super::Unfinished) events.
@@ -1047,7 +1048,10 @@ impl<K: Key, T: Data> Keyed<K, T> {
             answers_as: None,
             in_transit: None,
         };
+        let first_store = state.graph.borrow().stores.len();
         let process = make(&mut state);
+        let stores = first_store..state.graph.borrow().stores.len();
+        state.graph.borrow_mut().processes.push(stores);
         for (place, division) in state.keyed_stores.drain(..).filter(|_| state.is_divided_by_key) {
             state.graph.borrow_mut().stores[place].division = division;
         }

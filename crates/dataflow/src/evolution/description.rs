@@ -1,10 +1,11 @@
 //! What a replacement keeps and what it loses, in words.
 
-use tagline_metadata::{Access, Plan};
+use tagline_metadata::{Access, Catalog, Job, Plan};
 
 use super::matching::{Matching, Verdict};
 use super::replacement::uses;
 use crate::graph::keeping::TableJoin;
+use crate::graph::{Graph, SourceNode};
 use crate::plan::PlannedJob;
 use crate::plan::carryover::Carryover;
 
@@ -21,28 +22,49 @@ impl<'a> Description<'a> {
         Self { matching, carryover, changes: Vec::new(), losses: Vec::new() }
     }
 
-    fn add_loss(&mut self, is_agreed: bool, line: String) {
-        if is_agreed { self.changes.push(line) } else { self.losses.push(line) }
+    fn add_line(&mut self, needs_no_consent: bool, line: String) {
+        if needs_no_consent { self.changes.push(line) } else { self.losses.push(line) }
     }
 
     fn add_dropped_state(&mut self, name: &String, line: String) {
-        self.add_loss(self.matching.new.graph.dropped_states.contains(name), line);
+        self.add_line(self.matching.new.graph.dropped_states.contains(name), line);
     }
 
-    pub fn add_streams(&mut self, old: &Plan, new: &Plan) {
-        let (Carryover { positions, watermarks, .. }, graph) =
-            (self.carryover, self.matching.new.graph);
+    pub fn add_streams(&mut self, job: &Job, new: &Plan, catalog: &Catalog, reprocesses: bool) {
+        let Carryover { positions, watermarks, .. } = self.carryover;
+        let (old, graph) = (&job.plan, self.matching.new.graph);
         let [before, after] = [old, new].map(|it| uses(it, Access::Read));
-        self.changes.extend(before.union(&after).map(|stream| {
-            match (before.contains(stream), after.contains(stream)) {
+        for stream in before.union(&after) {
+            let is_of = |it: &&SourceNode| it.stream == *stream;
+            let is_table =
+                |graph: &Graph| graph.inlets.iter().filter(is_of).any(|it| it.frontier.is_some());
+            let was_read = catalog
+                .stream(stream)
+                .is_some_and(|it| job.lineage.former_inputs.contains(&it.space));
+            let (is_harmless, line) = match (before.contains(stream), after.contains(stream)) {
                 _ if positions.contains(stream) => {
-                    format!("reads on in {stream} from where the old job stops")
+                    (true, format!("reads on in {stream} from where the old job stops"))
                 }
-                (true, true) => format!("reads {stream} again, as a new job would"),
-                (true, false) => format!("no longer reads {stream}"),
-                (false, _) => format!("begins to read {stream}, as a new job would"),
-            }
-        }));
+                (true, true) => (true, format!("reads {stream} again, as a new job would")),
+                (true, false) if is_table(self.matching.old.graph) => {
+                    (true, format!("no longer reads {stream}"))
+                }
+                (true, false) => (
+                    false,
+                    format!(
+                        "no longer reads {stream}, and skips any of its records that the old job has yet to take"
+                    ),
+                ),
+                (false, _) if was_read && !reprocesses && !is_table(graph) => (
+                    false,
+                    format!(
+                        "begins to read {stream} as a new job would, and so may take records again that it took before an earlier replacement"
+                    ),
+                ),
+                (false, _) => (true, format!("begins to read {stream}, as a new job would")),
+            };
+            self.add_line(is_harmless, line);
+        }
         let timed = graph.inlets.iter().filter(|it| it.follows_writer()).map(|it| &it.stream);
         let anew = timed.filter(|&it| positions.contains(it) && !watermarks.contains(it));
         self.changes.extend(anew.map(|stream| format!("starts the watermark of {stream} anew")));
@@ -50,7 +72,7 @@ impl<'a> Description<'a> {
         self.changes
             .extend(after.difference(&before).map(|stream| format!("begins to write {stream}")));
         for stream in before.difference(&after) {
-            self.add_loss(
+            self.add_line(
                 graph.dropped_outputs.contains(stream),
                 format!("no longer writes {stream}"),
             );

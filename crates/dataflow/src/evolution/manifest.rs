@@ -35,6 +35,8 @@ pub(super) struct OperatorEntry<'a> {
 pub(super) struct StoreEntry<'a> {
     pub id: StoreId,
     pub state: &'a NamedStore,
+    /// The number of the process that has made it, if one has.
+    pub process: Option<usize>,
     /// Which of its operator's stores it is. The number counts those before it that have the same text.
     pub part: (String, usize),
     pub key: Schema,
@@ -64,7 +66,7 @@ impl<'a> Manifest<'a> {
         let (mut operators, mut counts) = (Vec::<OperatorEntry<'_>>::new(), BTreeMap::new());
         let inlets = graph.inlets.iter().filter(|it| it.is_timed_by_log);
         let timed_by_log = BTreeSet::from_iter(inlets.map(|it| it.stream.as_str()));
-        for state in &graph.stores {
+        for (place, state) in graph.stores.iter().enumerate() {
             let index = *counts.entry(state.stage).and_modify(|it| *it += 1).or_insert(0);
             let [key, value] = [(); 2].map(|()| types.next().expect("a store has two types"));
             if matches!(state.keeping, Keeping::Scratch) {
@@ -83,7 +85,8 @@ impl<'a> Manifest<'a> {
             let sources = state.inputs.iter().map(|it| sources_of(graph, it)).collect();
             let id = StoreId { stage: state.stage, index };
             let (part, timed_by_log) = ((part, namesakes), timed_by_log.clone());
-            stores.push(StoreEntry { id, state, part, key, value, sources, timed_by_log });
+            let process = graph.processes.iter().position(|it| it.contains(&place));
+            stores.push(StoreEntry { id, state, process, part, key, value, sources, timed_by_log });
         }
         let shuffled = types.by_ref().take(graph.shuffles.len()).collect();
         let forwarded = types.take(graph.forwards.len()).collect();

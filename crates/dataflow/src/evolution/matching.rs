@@ -61,6 +61,27 @@ impl<'a> Verdict<'a> {
     }
 }
 
+/// As [`Verdict::judge`], for a reason that the job's author has not given to one store. The states of a process rely on
+/// each other, as events that wait do on their timers, so all of them are then given up.
+fn judge_processes<'a>(
+    verdicts: &mut [Verdict<'a>],
+    objection: impl Fn(StorePair<'a>) -> Option<String>,
+) {
+    let mut reasons = BTreeMap::new();
+    for verdict in verdicts.iter_mut().filter(|it| it.refusal.is_none()) {
+        verdict.judge(&objection);
+        if let Some(why) = verdict.refusal.as_ref().filter(|_| verdict.old.is_named) {
+            let why = format!("its process loses {} ({why})", verdict.old.identity.label);
+            reasons.extend(
+                verdict.old.stores.iter().flat_map(|it| it.process).map(|it| (it, why.clone())),
+            );
+        }
+    }
+    for verdict in verdicts {
+        verdict.judge(|(old, _)| reasons.get(&old.process?).cloned());
+    }
+}
+
 /// An old job and a new one.
 #[derive(Clone, Copy)]
 pub(super) struct Matching<'a> {
@@ -83,10 +104,14 @@ impl<'a> Matching<'a> {
                 .is_some_and(|it| it.identity.takes_events_of(&old.identity))
                 && verdict.pairs().filter(|it| !it.0.is_lasting()).count() == transit;
             verdict.judge(why_unlike);
-            verdict.judge(|pair| self.why_timed_otherwise(pair));
             verdict
         };
-        self.old.operators.iter().zip(counterparts(self.old, self.new)).map(verdict).collect()
+        let pairs = self.old.operators.iter().zip(counterparts(self.old, self.new));
+        let mut verdicts = Vec::from_iter(pairs.map(verdict));
+        judge_processes(&mut verdicts, |pair| {
+            why_fed_otherwise(pair).or_else(|| self.why_timed_otherwise(pair))
+        });
+        verdicts
     }
 
     fn why_changed(self, old: &OperatorEntry<'_>, new: &OperatorEntry<'_>) -> Option<String> {
@@ -129,7 +154,7 @@ impl<'a> Matching<'a> {
 
     /// Gives up on the state that the tasks of the `new` job cannot take.
     pub fn judge_places(self, verdicts: &mut [Verdict<'a>], jobs: [&PlannedJob; 2]) {
-        verdicts.iter_mut().for_each(|it| it.judge(|pair| self.why_misplaced(pair, jobs)));
+        judge_processes(verdicts, |pair| self.why_misplaced(pair, jobs));
     }
 
     fn why_misplaced(self, (old, new): StorePair<'a>, jobs: [&PlannedJob; 2]) -> Option<String> {
@@ -267,6 +292,21 @@ fn why_unlike((old, new): StorePair<'_>) -> Option<String> {
             .filter(|it| !matches!(it.kind, AnnexKind::Own | AnnexKind::Transient));
         Vec::from_iter(kept.map(|it| it.kind))
     };
+    Some(if old.state.kind != new.state.kind {
+        format!("it was {} and would be {}", old.state.kind, new.state.kind)
+    } else if old.key != new.key {
+        "its keys would be of another type".into()
+    } else if old.value != new.value {
+        "its values would be of another type (`job upgrade` without `--replace` converts values, so do that first)".into()
+    } else if !annexes(new).starts_with(&annexes(old)) {
+        "it would be stored in another way".into()
+    } else {
+        return None;
+    })
+}
+
+/// Why they would not mean the same with the events that the other gets.
+fn why_fed_otherwise((old, new): StorePair<'_>) -> Option<String> {
     let all = |store: &StoreEntry<'_>| {
         BTreeSet::from_iter(store.sources.iter().flatten().map(|it| it.to_string()))
     };
@@ -278,15 +318,7 @@ fn why_unlike((old, new): StorePair<'_>) -> Option<String> {
     let is_retimed =
         |it: &&String| old.timed_by_log.contains(&***it) != new.timed_by_log.contains(&***it);
     let retimed = all(old).intersection(&all(new)).find(is_retimed).cloned();
-    Some(if old.state.kind != new.state.kind {
-        format!("it was {} and would be {}", old.state.kind, new.state.kind)
-    } else if old.key != new.key {
-        "its keys would be of another type".into()
-    } else if old.value != new.value {
-        "its values would be of another type (`job upgrade` without `--replace` converts values, so do that first)".into()
-    } else if !annexes(new).starts_with(&annexes(old)) {
-        "it would be stored in another way".into()
-    } else if has_swapped {
+    Some(if has_swapped {
         "its two sides would get each other's events".into()
     } else if let Some(input) = retimed.filter(|_| old.follows_time()) {
         let [was, would_be] = [old, new].map(|it| match it.timed_by_log.contains(&*input) {

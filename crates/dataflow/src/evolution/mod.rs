@@ -8,6 +8,7 @@
 //!
 //! A change that does not fit the job's tasks is made by a [`Replacement`], which gives it new ones.
 
+mod archiving;
 mod description;
 mod manifest;
 mod matching;

@@ -119,14 +119,23 @@ impl Replacement {
             uses(&plan, Access::Write).into_iter().filter(is_unannounced).collect();
         carryover.parents = parents(&graphs, [&old, &new], &carryover);
 
+        if !spec.reprocesses {
+            check_no_old_results(job, &plan, &graphs[1], &carryover, catalog)?;
+        }
         let schema_history = history(job, &plan, &graphs[1], &carryover)?;
         let mut description = Description::new(matching, &carryover);
-        description.add_streams(&job.plan, &plan);
+        description.add_streams(job, &plan, catalog, spec.reprocesses);
         description.add_state(&verdicts);
         description.add_waiting_events(&verdicts, &old);
         let Description { changes, losses, .. } = description;
         let (from, carryover) = ((job.id, job.revision), format::encode(&carryover));
-        let edit = Edit::ReplaceJob(ReplacementPlan { from, plan, schema_history, carryover });
+        let edit = Edit::ReplaceJob(ReplacementPlan {
+            from,
+            plan,
+            schema_history,
+            carryover,
+            compacted: Vec::new(),
+        });
         Ok(Self { edit, changes, losses })
     }
 }
@@ -144,6 +153,29 @@ fn check_keys(Matching { old, new }: Matching<'_>) -> Result<(), PlanError> {
             return refuse(format!(
                 "the keys of {stream} are {was} and would be {would_be}, so a new row would not replace its key's \
                  old one; insert into a new table"
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// As a new job is, it is refused an output that has a removed job's results. It may go back to one of its own if it only
+/// reads on.
+fn check_no_old_results(
+    job: &Job,
+    plan: &Plan,
+    graph: &Graph,
+    carryover: &Carryover,
+    catalog: &Catalog,
+) -> Result<(), PlanError> {
+    let mut events = graph.inlets.iter().filter(|it| it.frontier.is_none());
+    let reads_on = events.all(|it| carryover.positions.contains(&it.stream));
+    for name in &uses(plan, Access::Write) - &uses(&job.plan, Access::Write) {
+        let writer = catalog.stream(&name).and_then(|it| it.former_owner.as_ref());
+        if let Some(writer) = writer.filter(|&it| !(reads_on && *it == job.plan.name)) {
+            return refuse(format!(
+                "stream {name} has the results of an earlier job {writer}, which it might write a second time. Write \
+                 another stream, or delete that one. To add to it, duplicates and all, pass --reprocess"
             ));
         }
     }

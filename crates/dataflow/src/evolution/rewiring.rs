@@ -25,13 +25,9 @@ pub(super) struct Rewiring<'a> {
 }
 
 impl<'a> Rewiring<'a> {
-    /// Without a record, the old wiring is derived from the job's present code, if that is among the `known`.
-    pub fn new(planned: &'a PlannedJob, graph: &'a Graph, known: &[Definition]) -> Self {
-        let Release { code, params, .. } = &planned.job.plan.release;
-        let old = planned.recorded.clone().or_else(|| {
-            let present = known.iter().find(|it| it.kind() == code.kind && it.code() == *code)?;
-            Some(Wiring::new(&present.build(params).ok()?))
-        });
+    /// Without a record, the old wiring is derived from the job's `present` graph, if the program has that code.
+    pub fn new(planned: &'a PlannedJob, graph: &'a Graph, present: Option<&Graph>) -> Self {
+        let old = planned.recorded.clone().or_else(|| present.map(Wiring::new));
         Self { planned, graph, old, new: Wiring::new(graph) }
     }
 

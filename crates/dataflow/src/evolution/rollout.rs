@@ -4,6 +4,7 @@ use tagline_metadata::{Addition, Edit, Evolution, Job, Rejection, Release};
 use tagline_state::schema::conversion::DeclaredConversion;
 
 use super::SchemaHistory;
+use super::archiving::compare_archives;
 use super::rewiring::{Rewiring, check_late_events};
 use super::succession::evolve;
 use super::topology::{additions, check_ties};
@@ -46,25 +47,36 @@ impl Rollout {
             return Err(misfit("the times between which a job reads are set when it first starts"));
         }
         let planned = PlannedJob::new(job.clone().into()).map_err(misfit)?;
-        let rewiring = Rewiring::new(&planned, &graph, known);
+        let present = known.iter().find(|it| it.kind() == now.code.kind && it.code() == now.code);
+        let present = present.and_then(|it| it.build(&now.params).ok());
+        let rewiring = Rewiring::new(&planned, &graph, present.as_ref());
         // Asking for a release from before format 21 again changes nothing, or is a rollback.
         if release != *now && job.previous.as_ref() != Some(&release) {
             release = rewiring.wiring().record(&graph, release);
         }
         let refusals = rewiring.refusals(definition, !release.wiring.is_empty());
         check_late_events(now, &release).map_err(misfit)?;
-        let rollout = Self::reshape(&planned, release, &graph)?;
+        let new_archives = compare_archives(now, present.as_ref(), &graph).map_err(misfit)?;
+        let rollout = Self::reshape(&planned, release, &graph, &new_archives)?;
         if refusals.is_empty() { Ok(rollout) } else { Err(summarize(refusals)) }
     }
 
-    /// Judges what a release changes about the job's shape.
-    fn reshape(planned: &PlannedJob, release: Release, graph: &Graph) -> Result<Self, PlanError> {
+    /// Judges what a release changes about the job's shape. Any `final_changes` beside that make the upgrade final.
+    fn reshape(
+        planned: &PlannedJob,
+        release: Release,
+        graph: &Graph,
+        final_changes: &[String],
+    ) -> Result<Self, PlanError> {
         let job = &*planned.job;
         let (name, now) = (&job.plan.name, &job.plan.release);
         let mut history = SchemaHistory::of(job).map_err(misfit)?;
         let check_functions = |history: &_| Binding::new(history, graph).map(drop).map_err(misfit);
         DeclaredConversion::resolve(&graph.conversions).map_err(misfit)?;
-        if release.shape == now.shape && release.first_outputs.is_superset(&now.first_outputs) {
+        if final_changes.is_empty()
+            && release.shape == now.shape
+            && release.first_outputs.is_superset(&now.first_outputs)
+        {
             job.check_upgrade(&release).map_err(misfit)?;
             history.iter().try_for_each(check_functions)?;
             let edit =
@@ -73,8 +85,10 @@ impl Rollout {
         } else if let Some(on_trial) = history.as_ref().filter(|it| it.trial.is_some()) {
             let (mut undone, finalized) =
                 (on_trial.clone(), SchemaHistory { trial: None, ..on_trial.clone() });
-            let is_final =
-                |it| evolve(Some(it), [now, &release], graph).is_ok_and(|it| it.0.trial.is_none());
+            let is_final = |it| {
+                evolve(Some(it), [now, &release], graph, final_changes)
+                    .is_ok_and(|it| it.0.trial.is_none())
+            };
             match Self::undo(job, release.clone(), &mut undone) {
                 Ok(rollout) => return check_functions(&undone).map(|()| rollout),
                 // One that cannot be rolled back ends the way back from the earlier one too.
@@ -82,7 +96,8 @@ impl Rollout {
                 Err(refusal) => return Err(refusal),
             }
         }
-        let (history, changes) = evolve(history, [now, &release], graph).map_err(summarize)?;
+        let (history, changes) =
+            evolve(history, [now, &release], graph, final_changes).map_err(summarize)?;
         check_functions(&history)?;
         check_ties(planned, graph).map_err(misfit)?;
         let step = if history.trial.is_some() { Evolution::OnTrial } else { Evolution::Final };

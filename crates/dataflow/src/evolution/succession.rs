@@ -32,19 +32,21 @@ pub(super) struct Successor<'a> {
 }
 
 /// The history for the release `new`, which built `graph`, and what changes in words. Or else all the
-/// reasons against that.
+/// reasons against that. Any `final_changes` that the shape does not show make the upgrade final.
 pub(super) fn evolve(
     history: Option<SchemaHistory>,
     [old, new]: [&Release; 2],
     graph: &Graph,
+    final_changes: &[String],
 ) -> Result<(SchemaHistory, Vec<String>), Vec<String>> {
     let conversions = DeclaredConversion::resolve(&graph.conversions).map_err(|it| vec![it])?;
     let mut history = history.unwrap_or_else(|| first_history(old));
     let places_before = history.places.len();
     history.version += 1;
-    let (differences, refusals) = Default::default();
+    let (differences, refusals, is_final) =
+        (final_changes.into(), Vec::new(), !final_changes.is_empty());
     let mut successor =
-        Successor { old, new, graph, conversions, history, differences, refusals, is_final: false };
+        Successor { old, new, graph, conversions, history, differences, refusals, is_final };
     successor.compare_states();
     successor.compare_streams();
     if successor.add_shuffles() {

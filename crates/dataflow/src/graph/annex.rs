@@ -3,6 +3,9 @@
 //! An *annex* belongs to a named store, its *host*, and is no part of the job's shape. So a job that an earlier
 //! release started has the same annexes as a new one.
 
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use tagline_state::{SharedStore, Table, Time};
 
 use super::{Graph, NamedStore};
@@ -10,6 +13,8 @@ use crate::watermark::Watermark;
 
 /// The slot of a [`SavedWatermark`]. A host's other annexes take the next ones, in the order in which they are made.
 const WATERMARK_SLOT: usize = 0;
+/// The first of those. An archive's list of segments has it.
+pub(crate) const FIRST_SLOT: usize = WATERMARK_SLOT + 1;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum AnnexKind {
@@ -45,6 +50,11 @@ impl NamedStore {
         self.annexes.push(Annex { slot, kind, store });
     }
 
+    /// Whether it is of a kind that a job's author can give an archive.
+    pub(crate) fn can_be_archived(&self) -> bool {
+        self.kind == "expiring"
+    }
+
     /// Its parts, and those of its annexes whose kind passes the test.
     fn parts_with(&self, test: fn(AnnexKind) -> bool) -> impl Iterator<Item = &SharedStore> {
         self.parts().chain(self.annexes.iter().filter(move |it| test(it.kind)).map(|it| &it.store))
@@ -65,6 +75,14 @@ impl Graph {
     /// The last store that was kept under this name.
     pub(crate) fn host(&mut self, name: &str) -> &mut NamedStore {
         self.stores.iter_mut().rfind(|it| it.name == name).expect("a host is made first")
+    }
+
+    /// The names of the stores that have one.
+    pub(crate) fn archived_stores(&self) -> BTreeSet<&str> {
+        let is_archived = |part: &SharedStore| {
+            self.archives.iter().any(|it| std::ptr::addr_eq(Rc::as_ptr(&it.1), Rc::as_ptr(part)))
+        };
+        self.stores.iter().filter(|it| it.parts().any(is_archived)).map(|it| &*it.name).collect()
     }
 
     pub(crate) fn annexes(&self) -> impl Iterator<Item = &Annex> {

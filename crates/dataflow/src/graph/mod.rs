@@ -382,6 +382,8 @@ pub struct Graph {
     pub(crate) refusal: Option<String>,
     /// Set if its states are not to be known by their names to a job that replaces it.
     pub(crate) identify: Option<keeping::Identify>,
+    /// The places in `stores` of those that each process has made.
+    pub(crate) processes: Vec<Range<usize>>,
     pub(crate) table_joins: Vec<keeping::TableJoin>,
     /// The part of its inputs that it takes.
     pub span: InputSpan,

@@ -194,9 +194,14 @@ impl TableReplica {
         self.shape.encode_key(text)
     }
 
-    /// The result for a key that no task has.
-    pub fn not_found(&self) -> LookupResult {
-        self.shape.not_found()
+    /// The result for a key that it has found in no task, once it has reached all of them.
+    pub fn not_found(&self) -> Result<LookupResult, InspectError> {
+        let current = (0..self.tasks.len()).filter(|&task| self.is_current(task));
+        if current.flat_map(|task| &self.tasks[task].1).all(UntypedTable::is_complete) {
+            return Ok(self.shape.not_found());
+        }
+        let why = "no task answers, and this key may be among the entries that a rescale left with the earlier tasks";
+        Err(InspectError::NeedsCode(why.into()))
     }
 
     /// A task that has an entry for the key, so far.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tagline_state::{Changelog, SharedStore};
 
-use super::Task;
 use super::operator_chain::OperatorChain;
-use crate::graph::annex::{Annex, AnnexKind};
+use super::{Task, TaskError};
+use crate::graph::annex::{Annex, AnnexKind, FIRST_SLOT};
 use crate::task::lanes::Lanes;
 
 /// Besides those of its operators, the task has one of its own, which is given after its host.
@@ -19,6 +19,23 @@ pub(super) fn with_annexes(
     let annexes =
         hosts.flat_map(|host| host.annexes.iter().map(|it| (&host.store, it.slot, &it.store)));
     changelog.with_annexes(annexes.chain([(&host, 0, &own)]))
+}
+
+/// An archive is no part of a job's shape, so an upgrade can be judged by it only with both versions' code. This stops
+/// a version that would pass over one, and take all that is in it for forgotten.
+pub(super) fn check_archives(
+    changelog: &Changelog,
+    lanes: &[OperatorChain],
+) -> Result<(), TaskError> {
+    let mut hosts =
+        lanes.iter().flat_map(|lane| &lane.graph.stores).filter(|it| it.annexes.is_empty());
+    match hosts.find(|it| it.can_be_archived() && changelog.lacks_annex(&it.store, FIRST_SLOT)) {
+        Some(host) => Err(TaskError::Reshaped(format!(
+            "state {:?} has an archive, which this version does not read; go on with one that does",
+            host.name
+        ))),
+        None => Ok(()),
+    }
 }
 
 impl Lanes {

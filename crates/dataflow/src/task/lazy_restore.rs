@@ -63,10 +63,11 @@ impl Task {
         self.changelog.arenas().for_each(|mut arena| arena.fetch_indexes());
     }
 
-    /// Goes on building the index of one store from the sealed ones that it has read.
+    /// Goes on building the index of one store from the sealed ones that it has read, and then adopting blocks.
     pub(super) fn build_indexes(&mut self, now: Duration) {
         if self.indexing_due.is_some() {
             let has_more = self.changelog.arenas().any(|mut arena| arena.enter_some_staged());
+            let has_more = has_more || self.adopt_inherited_blocks();
             self.indexing_due = has_more.then_some(now + INDEXING_INTERVAL);
         }
     }

@@ -6,6 +6,7 @@
 //! No event waits for a question, even while state is fetched for that.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
@@ -14,7 +15,6 @@ use tagline_log::{ShardId, Stamp};
 use tagline_metadata::{
     LOOKUP_TIMEOUT, LookupResult, LookupSubject, Release, TaskAnswer, TaskQuestion,
 };
-use tagline_state::CommittedTable;
 use tagline_state::encoding::{partition_hash, put};
 use tagline_state::schema::facts::{escaped, values_of};
 use tagline_state::schema::shape::Shape;
@@ -26,7 +26,7 @@ use crate::task::commit::CommitPolicy;
 use crate::task::lanes::Lanes;
 use crate::task::marker::Markers;
 use crate::task::plan::TaskPlan;
-use tagline_state::Changelog;
+use tagline_state::{Changelog, CommittedTable, Unavailable};
 
 /// A table that nobody has asked about for this long stops keeping its undo log.
 const IDLE_TIME: Duration = Duration::from_secs(60);
@@ -113,6 +113,17 @@ fn commit_promptly(
         commit_policy.hurry(now);
     }
     markers.end() + u64::from(has_changes)
+}
+
+/// An answer changes nothing, so one that reads state which it has not announced is made again once that is here.
+fn answer_or_fetch(answerer: &Answerer, key: &str, changelog: &Changelog) -> Poll<Option<String>> {
+    catch_unwind(AssertUnwindSafe(|| (answerer.answer)(key))).unwrap_or_else(|panic| {
+        if panic.downcast_ref() != Some(&Unavailable::NotFetched) {
+            resume_unwind(panic);
+        }
+        changelog.arenas().for_each(|mut arena| arena.fetch_missed());
+        Poll::Pending
+    })
 }
 
 /// The process that has a key, or what to say if it is not in this task.
@@ -204,7 +215,7 @@ impl Task {
                 Ok(answerer) => answerer,
                 Err(answer) => return Poll::Ready(answer),
             };
-            let json = std::task::ready!((answerer.answer)(&key));
+            let json = std::task::ready!(answer_or_fetch(answerer, &key, &self.changelog));
             open.unsaved = Some((
                 commit_promptly(now, &self.changelog, &self.markers, &mut self.commit_policy),
                 json,

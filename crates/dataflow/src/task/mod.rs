@@ -351,8 +351,10 @@ impl Task {
         self.hold_tracker.inherit_trims(&self.lanes, &self.changelog, &mut self.markers);
         self.suspect = suspect;
         self.commit_policy.is_opening = instance == 1;
+        annexes::check_archives(&self.changelog, &self.lanes)?;
         if self.resume_handover()? {
             self.start();
+            self.load_unannounced_state();
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Rehearsal {
             return Err(InspectError::Rescaling);
         }
         let found = owner.map(|task| replica.get(task, &key)).transpose()?.flatten();
-        decode(found.unwrap_or_else(|| replica.not_found()))
+        decode(found.map_or_else(|| replica.not_found(), Ok)?)
     }
 
     /// The same as its running tasks give it. They commit what they have done if they must, and take no further input.

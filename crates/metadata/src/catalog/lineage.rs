@@ -27,6 +27,9 @@ pub struct Lineage {
     /// The anchor of its [returned rejects](Job::returned_rejects), once a replacement has given it another plan.
     #[serde(with = "FieldSince::<22>")]
     pub rejects_anchor: Option<ShardId>,
+    /// The spaces of the streams that it read until a replacement.
+    #[serde(with = "FieldSince::<23>")]
+    pub former_inputs: BTreeSet<u32>,
     /// While one is under way, both generations have the same.
     pub rescale: Option<Rescale>,
 }

@@ -4,13 +4,13 @@
 //! this was judged against the job as it still is, and that each output has one writer throughout.
 
 use serde::{Deserialize, Serialize};
-use tagline_log::Tag;
+use tagline_log::{FieldSince, Tag};
 
 use super::Rejection;
 use super::rescale::generations;
 use crate::{
-    Access, Catalog, Change, Generation, HandoverGroup, Job, JobId, Plan, ReplacedJob, Rescale,
-    Stream,
+    Access, Catalog, Change, CleanupPolicy, Generation, HandoverGroup, Job, JobId, Limit, Plan,
+    ReplacedJob, Rescale, Stream,
 };
 
 /// The job that is to take the place of the one with its name.
@@ -24,11 +24,14 @@ pub struct ReplacementPlan {
     pub schema_history: Vec<u8>,
     /// See [`ReplacedJob::carryover`].
     pub carryover: Vec<u8>,
+    /// The outputs that are to be compacted from now on.
+    #[serde(with = "FieldSince::<23>")]
+    pub compacted: Vec<String>,
 }
 
 impl Catalog {
     pub(super) fn replace_job(&self, next: &ReplacementPlan) -> Result<Vec<Change>, Rejection> {
-        let ReplacementPlan { from, plan, schema_history, carryover } = next.clone();
+        let ReplacementPlan { from, plan, schema_history, carryover, compacted } = next.clone();
         let old = self.known_job(&plan.name)?;
         if from != (old.id, old.revision) {
             return Err(Rejection::Outdated(plan.name));
@@ -67,7 +70,16 @@ impl Catalog {
                 carryover,
             }),
         };
-        let [old, new] = generations(old, rescale, first_space, plan);
+        let [old, mut new] = generations(old, rescale, first_space, plan);
+        if self.format() >= 23 {
+            let used = old.plan.streams.iter().zip(&old.stream_spaces);
+            new.lineage
+                .former_inputs
+                .extend(used.filter(|it| it.0.access == Access::Read).map(|it| it.1));
+            new.lineage.former_inputs.retain(|&space| {
+                self.stream_in(space).is_some() && streams.iter().all(|it| it.space != space)
+            });
+        }
         let stream_spaces = streams.iter().map(|it| it.space).collect();
         let new = Job {
             stream_spaces,
@@ -82,7 +94,11 @@ impl Catalog {
             true => Stream { owner: Some(id), ..stream },
             false => stream,
         });
-        let streams = Vec::from_iter(streams.map(Change::from));
+        let change = |stream: Stream| match compacted.contains(&stream.name) {
+            true => super::streams::limit(stream, &[Limit::CleanupPolicy(CleanupPolicy::Compact)]),
+            false => Ok(stream.into()),
+        };
+        let streams = streams.map(change).collect::<Result<Vec<_>, _>>()?;
         Ok(streams.into_iter().chain([old.into(), new.into()]).collect())
     }
 

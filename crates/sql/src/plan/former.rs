@@ -27,12 +27,18 @@ impl Plan {
             self.mark_first_version_tables();
         }
         let (mut root, rewrites_upserts) = (self.root.clone(), self.has_corrected_upserts(version));
-        root.correct();
         if version == Version::First {
             self.keep_first_version();
         }
-        if !self.keep_if_needed(Expr::keep_format_21) {
-            self.root.correct();
+        let is_needed = self.keep_if_needed(Expr::keep_format_21);
+        // Release 0.6.0 may have converted such state by Java's meaning of all patterns, which must then stay.
+        let mut has_state_to_convert = false;
+        self.root.visit_mut(&mut |node| {
+            has_state_to_convert |= node.exprs().any(|it| it.has_former_function())
+        });
+        root.correct(has_state_to_convert);
+        if !is_needed {
+            self.root.correct(has_state_to_convert);
         }
         let differs = root != self.root;
         // Such a job shows the row that came last, which a converted one would be.
@@ -137,8 +143,8 @@ impl Plan {
 }
 
 impl Node {
-    fn correct(&mut self) {
-        self.visit_mut(&mut |node| node.exprs().for_each(Expr::correct_patterns));
+    fn correct(&mut self, all_patterns: bool) {
+        self.visit_mut(&mut |node| node.exprs().for_each(|it| it.correct_patterns(all_patterns)));
         self.correct_wide_decimals_within();
     }
 

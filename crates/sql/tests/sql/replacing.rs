@@ -377,3 +377,77 @@ fn no_row_escapes_a_filter_that_moves_from_behind_a_lookup_to_before_it() {
         assert!(rows.len() == 60 && rows.iter().all(|it| it["y"] == 1), "seed {seed}: {rows:?}");
     }
 }
+
+/// A row of the result is `id` and the name that was logged for it a second later, by another task.
+#[test]
+fn rows_that_the_old_job_must_finish_get_their_versions_amid_crashes() {
+    let query = |column: &str| {
+        format!(
+            "SET 'pipeline.name' = 'job'; CREATE TABLE t (id INT, arrival AS PROCTIME()); CREATE TABLE r (x INT, y INT);
+             CREATE TABLE names (k INT PRIMARY KEY, a INT, b INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '3' SECOND);
+             INSERT INTO r SELECT id, n.{column} FROM t LEFT JOIN names FOR SYSTEM_TIME AS OF t.arrival AS n ON n.k = t.id"
+        )
+    };
+    for seed in 0..24 {
+        let (mut rng, tasks) =
+            (SmallRng::seed_from_u64(seed), [Some(1), None, Some(7)][seed as usize % 3]);
+        let job =
+            Rehearsal::with(SQL, &JobSpec { partitions: Some(3), tasks, ..spec(&query("a")) });
+        let (mut job, mut replacements) = (Scheduler::new(job.unwrap(), seed, 20), 0);
+        for id in 0..210 {
+            if id % 10 == 0 {
+                pass_log_time(job.job(), START + 100 * id);
+            }
+            if id < 200 {
+                send(job.job(), rng.random_range(0..3), &json!({"id": id}));
+            }
+            let k = id - 10;
+            job.job().send(
+                "names",
+                &k.to_string(),
+                &json!({"k": k, "a": k, "b": k, "ts": "2020-01-01"}),
+            );
+            job.run(rng.random_range(0..150));
+            if id % 30 == 15 && !job.job().is_rescaling() {
+                replacements += 1;
+                replace(job.job(), &query(["a", "b"][replacements % 2]), None);
+            }
+        }
+        let job = job.drained();
+        for second in 30..40 {
+            pass_log_time(job, START + 1_000 * second);
+            job.run();
+        }
+        let mut rows = Vec::from_iter(
+            job.take::<Value>("r").iter().map(|it| (it["x"].as_i64(), it["y"].as_i64())),
+        );
+        rows.sort_unstable();
+        assert!(replacements > 0 && !job.is_rescaling(), "seed {seed}");
+        assert_eq!(rows, Vec::from_iter((0..200).map(|id| (Some(id), Some(id)))), "seed {seed}");
+    }
+}
+
+#[test]
+fn reprocessing_takes_no_earlier_pause_for_idleness() {
+    let counts = "CREATE TABLE t (ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), WATERMARK FOR ts AS ts)
+            WITH ('scan.watermark.idle-timeout' = '1s');
+        CREATE TABLE r (n BIGINT);
+        INSERT INTO r SELECT COUNT(*) FROM TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE) GROUP BY window_start, window_end";
+    let (mut job, mut seconds) = (job(counts), 0..);
+    let mut pause = |job: &mut Rehearsal| {
+        for second in seconds.by_ref().take(8) {
+            pass_log_time(job, START + 1_000 * second);
+            job.step();
+        }
+    };
+    for minute in 0..3 {
+        pause(&mut job);
+        send(&mut job, 0, &json!({"ms": 60_000 * minute}));
+    }
+    pause(&mut job);
+    assert_eq!(job.take_records("r-rejects").len(), 3);
+    job.replace_with(SQL, &ReplacementSpec { job: spec(counts), reprocesses: true }).unwrap();
+    job.run();
+    pause(&mut job);
+    assert_eq!(contents(job.take_records("r")), [r#"{"n":1}"#; 3]);
+}

@@ -187,3 +187,15 @@ fn an_old_jobs_retractions_depend_on_ceil_only_if_its_operand_has_38_digits() {
         assert_eq!(keeps_former_results(&old_spec(&sql, "2.").params[PLAN_PARAM]), is_kept);
     }
 }
+
+#[test]
+fn an_old_filter_keeps_the_meaning_of_a_pattern_that_was_written_for_rusts_syntax() {
+    for (pattern, passed) in [("(?i)münchen", 1), (r"^\p{Alpha}+$", 3)] {
+        let sql = format!(
+            "CREATE TABLE t (s STRING); CREATE TABLE r (s STRING); INSERT INTO r SELECT s FROM t WHERE REGEXP(s, '{pattern}')"
+        );
+        let mut job = Rehearsal::with(SQL, &old_spec(&sql, "2.")).unwrap();
+        ["MÜNCHEN", "Zürich", "Oslo"].iter().for_each(|s| job.send("t", "", &json!({"s": s})));
+        assert_eq!(job.take_records("r").len(), passed, "{pattern}");
+    }
+}

@@ -71,6 +71,8 @@ pub(super) struct Blocks {
     unknown: usize,
     /// The last block that was read from the cache, and its bytes.
     last_read: (Option<u64>, Vec<u8>),
+    /// The last block that was to be read, and was only in the log.
+    pub missed: Option<u64>,
 }
 
 pub(super) fn checksum(bytes: &[u8]) -> u32 {
@@ -104,6 +106,7 @@ impl Blocks {
             in_log: 0,
             unknown: 0,
             last_read,
+            missed: None,
         }
     }
 
@@ -230,7 +233,10 @@ impl Blocks {
                 *known = Some(number);
                 bytes
             }
-            Body::InLog => resume_unwind(Box::new(Unavailable::NotFetched)),
+            Body::InLog => {
+                self.missed = Some(number);
+                resume_unwind(Box::new(Unavailable::NotFetched))
+            }
             Body::Unknown | Body::Dropped => unreachable!("no lookup leads to block {number}"),
         }
     }

@@ -177,6 +177,7 @@ impl BlockStore {
         std::mem::swap(&mut self.unlogged, &mut other.unlogged);
         std::mem::swap(&mut self.codec, &mut other.codec);
         std::mem::swap(&mut self.archive, &mut other.archive);
+        (self.is_on_demand, self.is_seldom_read) = (other.is_on_demand, other.is_seldom_read);
         self.note_inherited(Stamp::MAX);
         if !self.is_empty() {
             self.seals.demand(self.ring.live().end);
@@ -198,6 +199,16 @@ impl BlockStore {
     pub fn first_inherited(&self) -> Option<Stamp> {
         let first = self.ring.get(self.ring.live().start)?.summary;
         (first.place == INHERITED).then_some(first.from.stamp)
+    }
+
+    /// Asks for the block for want of which a read was last abandoned.
+    pub fn fetch_missed(&mut self) {
+        self.ring.missed.take().into_iter().for_each(|number| _ = self.fetch_if_absent(number));
+    }
+
+    /// Whether it can find all of its entries without the log. After a whole replay it can, unless it has inherited some.
+    pub fn has_all_blocks(&self) -> bool {
+        self.is_all_here() && self.ring.unknown_blocks() == 0
     }
 
     /// Asks for every block that is only in the log.

@@ -2,7 +2,7 @@
 //!
 //! A job is the only writer of its outputs until it is removed, so a mistaken name would shut a stream's producers out.
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use tagline_batch::Batch;
 use tagline_log::{Cursor, Position, ReadError, ReadSpec, ShardId, Stamp, Start, Tag};
 use tagline_metadata::{Access, Admin, Catalog, Rejection, Stream};
@@ -105,6 +105,27 @@ impl OutputClaim<'_> {
             (outcome, _) => Ok(outcome?),
         }
     }
+}
+
+/// Refuses to give more partitions to a compacted stream that has records. Most keys would go to other partitions, where
+/// their new rows neither replace nor delete the old ones.
+pub(super) async fn check_growth(
+    name: &str,
+    partitions: u32,
+    admin: &Admin,
+    catalog: &Catalog,
+) -> anyhow::Result<()> {
+    let Some(stream) = catalog.stream(name).filter(|it| it.cleanup.compacts()) else {
+        return Ok(());
+    };
+    let infos = admin.client().survey(&Vec::from_iter(stream.tags())).await?;
+    ensure!(
+        infos.iter().all(|it| it.last.is_none() && it.live_survivors().is_none()),
+        "the job cannot start: it needs {partitions} partitions in the compacted stream {name}, where each key's old row \
+         would then stay beside its new one. Give the job the {} that the stream has, write another stream, or delete that one",
+        stream.partitions()
+    );
+    Ok(())
 }
 
 /// Says what shows that a stream is for producers, if anything does. A sink is no sign, since most copy a job's output.

@@ -40,6 +40,8 @@ pub struct ReplaceRequest {
     pub allows_drop: bool,
     /// The new outputs whose producers the user has agreed to shut out.
     pub taken_over: Vec<String>,
+    /// The outputs that must be compacted before the new job writes them.
+    pub compacted: Vec<String>,
     /// Who asks.
     pub command: Command,
     /// How long to wait for the new tasks.
@@ -152,8 +154,16 @@ impl ReplaceRequest {
         let job = catalog.job(name).ok_or_else(|| Rejection::UnknownJob(name.clone()))?;
         ensure!(job.plan.connector.is_none(), "{name} is a sink, which cannot be replaced");
         ensure!(job.lineage.rescale.is_none(), Rejection::Rescaling(name.clone()));
-        Replacement::plan(job, &self.definition, &self.spec, known, catalog)
-            .with_context(|| refusal(name))
+        let mut replacement = Replacement::plan(job, &self.definition, &self.spec, known, catalog)
+            .with_context(|| refusal(name))?;
+        if let Edit::ReplaceJob(plan) = &mut replacement.edit
+            && catalog.format() >= 23
+        {
+            let lacks_it =
+                |name: &&String| catalog.stream(name).is_none_or(|it| !it.cleanup.compacts());
+            plan.compacted = self.compacted.iter().filter(lacks_it).cloned().collect();
+        }
+        Ok(replacement)
     }
 
     fn check_losses(&self, replacement: &Replacement) -> anyhow::Result<()> {

@@ -184,6 +184,12 @@ impl StartArgs {
             // The controller checks this too, but only after the outputs have been grown or moved.
             claim.check_no_old_results(catalog)?;
         }
+        // A start that cannot be fitted at all is refused later, with its own reason.
+        for edit in definition.fitting(&spec, catalog).unwrap_or_default() {
+            if let Edit::GrowStream { name, partitions } = edit {
+                super::outputs::check_growth(&name, partitions, admin, catalog).await?;
+            }
+        }
         Ok((definition, spec, graph))
     }
 

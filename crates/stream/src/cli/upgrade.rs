@@ -183,6 +183,7 @@ impl UpgradeArgs {
             spec: ReplacementSpec { job: spec, reprocesses: self.reprocess },
             allows_drop: self.replacing.allow_drop,
             taken_over: self.take_over,
+            compacted: Vec::new(),
             command: Command::JobUpgrade,
             wait: **wait,
         };

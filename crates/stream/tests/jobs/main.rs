@@ -17,6 +17,7 @@ mod history;
 mod hot_keys;
 mod idleness;
 mod large_commits;
+mod left_behind;
 mod lookups;
 mod moving_state;
 mod older_events;

@@ -278,3 +278,59 @@ fn a_new_input_is_read_from_its_start_while_the_old_one_goes_on() {
     send(&mut job, 0, order(0, 0));
     assert_eq!(job.take::<u64>("out"), [2, 3, 4, 5]);
 }
+
+fn other_events(job: &mut Job) -> Stream<Event> {
+    job.read(Source::json("other").timed_by(|event: &Event| event.time))
+}
+
+#[test]
+fn a_process_that_loses_its_timers_to_a_new_input_keeps_nothing_that_waits_for_them() {
+    let mut job = rehearse(|job| remind(events(job)), 2, 4);
+    let both = version(2, |job| remind(events(job).merge(other_events(job))));
+    let losses = job.replace(both).unwrap().losses;
+    assert!(
+        losses.len() == 2 && losses[0].contains(r#"its process loses state "deadlines""#),
+        "{losses:?}"
+    );
+}
+
+#[test]
+fn it_takes_consent_to_leave_an_input_and_to_come_back_to_it() {
+    let first = |job: &mut Job| events(job).write(Sink::json("out"));
+    let mut job = rehearse(first, 1, 1);
+    let losses =
+        job.replace(version(2, |job| other_events(job).write(Sink::json("out")))).unwrap().losses;
+    assert!(losses.len() == 1 && losses[0].starts_with("no longer reads in,"), "{losses:?}");
+    job.run();
+    let losses = job.replace(version(3, first)).unwrap().losses;
+    assert!(losses.iter().any(|it| it.contains("may take records again")), "{losses:?}");
+}
+
+#[test]
+fn a_job_goes_back_to_an_output_only_if_it_would_write_no_result_again() {
+    let mut job = rehearse(|job| events(job).write(Sink::json("out")), 1, 1);
+    job.replace(version(2, |job| events(job).write(Sink::json("elsewhere")))).unwrap();
+    job.run();
+    let more = version(3, |job| events(job).merge(other_events(job)).write(Sink::json("out")));
+    assert!(job.replace(more).unwrap_err().to_string().contains("--reprocess"));
+    job.replace(version(3, |job| events(job).write(Sink::json("out")))).unwrap();
+}
+
+#[test]
+fn another_version_starts_a_watermark_anew_if_no_state_goes_by_it() {
+    fn windows(job: &mut Job, name: &str, time: fn(&Event) -> Time) {
+        let events = job.read(Source::json("in").timed_by(time)).key_by(|it| it.order);
+        events
+            .tumbling(Duration::from_secs(1))
+            .count(name)
+            .map(|it| it.value)
+            .write(Sink::json("out"));
+    }
+    let mut job = rehearse(|job| windows(job, "shipped", |it| it.time + 3_600_000), 1, 1);
+    send(&mut job, 0, order(7, 0));
+    job.run();
+    job.replace(version(2, |job| windows(job, "placed", |it| it.time))).unwrap();
+    job.run();
+    [100, 200, 300, 5_000].into_iter().for_each(|time| send(&mut job, 0, order(7, time)));
+    assert_eq!(job.take::<u64>("out"), [3]);
+}

@@ -9,14 +9,17 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{HolderId, Position, Stamp, Tag};
-use tagline_state::{BlockStore, Fetch};
+use tagline_state::{BlockStore, Fetch, SharedStore};
 
-use super::parents::Parent;
+use super::parents::{Parent, stays_behind};
 use crate::task::handover::Handover;
 use crate::task::lanes::Lanes;
 use crate::task::plan::TaskPlan;
 use crate::task::{HoldsAndTrims, Task, TaskError, archives};
 use tagline_state::Changelog;
+
+/// How many inherited blocks one turn writes again.
+const ADOPTED_BLOCKS: usize = 16;
 
 /// An earlier task that had one of this task's arenas.
 #[derive(Clone, Serialize, Deserialize)]
@@ -140,6 +143,31 @@ impl Handover {
 }
 
 impl Task {
+    /// Writes some inherited blocks again, of the stores that its version no longer leaves behind. The next rescale
+    /// copies those, and can do so only from the task's own changelog. Says whether more are left.
+    pub(in crate::task) fn adopt_inherited_blocks(&mut self) -> bool {
+        let states = self.lanes.iter().flat_map(|lane| &lane.graph.stores);
+        let parts = states.flat_map(|state| state.inherited_parts().map(move |it| (state, it)));
+        let is_inherited = |store: &SharedStore| {
+            store.borrow_mut().as_arena().is_some_and(|it| it.first_inherited().is_some())
+        };
+        let mut adopted = parts.filter(|(state, it)| is_inherited(it) && !stays_behind(state, it));
+        let Some((_, store)) = adopted.next() else { return false };
+        for _ in 0..if self.is_blocked() || self.is_fetching() { 0 } else { ADOPTED_BLOCKS } {
+            if is_inherited(store) {
+                store.borrow_mut().renew_oldest();
+            }
+        }
+        true
+    }
+
+    /// A store that is no longer on demand may still have blocks in earlier changelogs, and nothing announces its keys.
+    pub(in crate::task) fn load_unannounced_state(&mut self) {
+        if self.changelog.arenas().any(|arena| !arena.is_on_demand && !arena.is_all_here()) {
+            self.load_all_state();
+        }
+    }
+
     /// Has a task that has just resumed fetch every block that its own changelog lacks, before it does
     /// anything else. That is for a job that uses keys which it has not announced.
     pub fn load_all_state(&mut self) {

@@ -44,7 +44,7 @@ pub(super) struct Copied {
 
 /// Whether a store can be left in its changelog. Its entries must expire or be seldom read, or that changelog
 /// would be needed all the time, and the job must announce their keys. After a shuffle, a later rescale may have to copy it.
-fn stays_behind(state: &NamedStore, store: &SharedStore) -> bool {
+pub(super) fn stays_behind(state: &NamedStore, store: &SharedStore) -> bool {
     let may_stay = |it: &mut BlockStore| it.is_on_demand && (!state.is_table || it.is_seldom_read);
     state.stage == 0 && store.borrow_mut().as_arena().is_some_and(may_stay)
 }
@@ -168,7 +168,8 @@ impl TaskPlan {
         Some((own, &own.graph.stores[heir.index]))
     }
 
-    /// Whether some new task takes over this part of a parent's store whole.
+    /// Whether some new task takes over this part of a parent's store whole. That goes by the parent's version alone,
+    /// since blocks that it has inherited itself cannot be copied.
     fn is_bequeathed(
         &self,
         lane: &OperatorChain,
@@ -176,14 +177,13 @@ impl TaskPlan {
         part: usize,
         lanes: &Lanes,
     ) -> bool {
-        let stays = |state: &NamedStore| {
-            state.inherited_parts().nth(part).is_some_and(|it| stays_behind(state, it))
-        };
+        let state = &lane.graph.stores[index];
         let heir = self.ancestry().heir_of(StoreId { stage: lane.stage, index });
         let heir = heir.filter(|it| it.stage == 0 && lanes[0].stage == 0);
-        stays(&lane.graph.stores[index])
+        state.inherited_parts().nth(part).is_some_and(|it| stays_behind(state, it))
             && lane.writable[0] < self.layout.stages[0].partitions()
-            && heir.is_some_and(|it| stays(&lanes[0].graph.stores[it.index]))
+            && heir
+                .is_some_and(|it| lanes[0].graph.stores[it.index].inherited_parts().count() > part)
     }
 }
 

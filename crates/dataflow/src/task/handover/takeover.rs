@@ -295,6 +295,8 @@ impl Task {
         // Its next turn would otherwise start it again, perhaps before this commit has been sent.
         if self.handover.was_repartitioned() {
             self.load_all_state();
+        } else {
+            self.load_unannounced_state();
         }
         tracing::debug!(task = ?self.planned.id, parents = tasks.len(), "took over in a rescale");
         Ok(())

@@ -49,11 +49,13 @@ impl Expr {
         });
     }
 
-    /// Gives Java's meaning to each of its patterns that has one.
-    pub fn correct_patterns(&mut self) {
+    /// Gives Java's meaning to each of its patterns that has one. Unless `all` are to get it, one that was written for
+    /// Rust's meaning keeps that.
+    pub fn correct_patterns(&mut self, all: bool) {
         self.visit_mut(&mut |expr| {
             if let Self::Call(function, _) = expr
                 && let Some((kind, text)) = function.former_pattern()
+                && (all || !relies_on_rusts_syntax(text))
                 && let Ok(regexp) = Regexp::try_from(text.to_string())
             {
                 *function = Function::Regexp((kind, Box::new(regexp)));
@@ -69,6 +71,12 @@ impl Expr {
         let value = former.eval(&[]).ok()?.into_owned();
         (self.former_constant()? == value).then_some(value)
     }
+}
+
+/// Whether a pattern has classes, boundaries or flags that match other letters in Java's syntax than in Rust's.
+fn relies_on_rusts_syntax(pattern: &str) -> bool {
+    [r"\p", r"\P", r"\b", r"\B", "--", "~~"].iter().any(|it| pattern.contains(it))
+        || pattern.contains("(?") && !pattern.is_ascii()
 }
 
 impl Function {

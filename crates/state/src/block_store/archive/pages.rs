@@ -75,8 +75,11 @@ impl Pages {
         listed_pages(self.read(head), fingerprint).map(|stamp| (head.0, stamp)).collect()
     }
 
-    /// A page's bytes. If they are not on this machine, the task's turn is abandoned.
+    /// A page's bytes. If they are not on this machine, it asks for them, and the task's turn is abandoned.
     pub fn read(&mut self, address: Address) -> &[u8] {
+        if !self.here.contains_key(&address) {
+            self.request(address);
+        }
         match self.here.get(&address).map(|page| &page.body) {
             Some(Body::InMemory(bytes)) => bytes,
             Some(&Body::InCache { extent, bytes, checksum }) => {

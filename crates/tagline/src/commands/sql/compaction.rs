@@ -1,9 +1,15 @@
 //! The stream of an upserted table is compacted before its job starts, so no interruption can leave its rows to expire.
 
 use anyhow::ensure;
+use futures::TryStreamExt;
+use tagline_batch::{Batch, Unpacker};
+use tagline_log::ReadSpec;
 use tagline_metadata::{Admin, Catalog, CleanupPolicy, Edit, Limit};
 use tagline_sql::{Insert, SQL};
+use tagline_stream::Partitioner;
 use tagline_stream::cli::StartArgs;
+
+use crate::commands::stream::read::{last_stamp, read_compacted};
 
 /// The edit that must come before the job's start, if there is any.
 pub(super) async fn edit_for(
@@ -24,6 +30,42 @@ pub(super) async fn edit_for(
             Some(Edit::CreateStream { name, partitions, limits })
         }
     })
+}
+
+/// Fails if the job takes over a table in which others have put a key into another partition than it would. Its rows
+/// would never replace those. This reads the whole stream.
+pub(super) async fn check_places_of_keys(
+    insert: &Insert,
+    admin: &Admin,
+    catalog: &Catalog,
+) -> anyhow::Result<()> {
+    let (name, client) = (&insert.stream, admin.client());
+    let is_taken_over = insert.is_upsert && insert.taken_over.contains(name);
+    let Some(stream) = catalog
+        .stream(name)
+        .filter(|it| is_taken_over && it.owner.is_none() && it.partitions() > 1)
+    else {
+        return Ok(());
+    };
+    let mut spec = ReadSpec::new(stream.tags());
+    spec.through = client.survey(&spec.tags).await?.iter().map(last_stamp).max();
+    let (mut reader, mut unpacker) = (read_compacted(client, spec, None), Unpacker::new());
+    while let Some(slices) = reader.try_next().await? {
+        for slice in slices {
+            for record in unpacker.records(Batch::parse(&slice.data)?)? {
+                let Some(key) = record?.key else { continue };
+                let (found, own) =
+                    (slice.tag.index(), Partitioner::Murmur2.partition(key, stream.partitions()));
+                ensure!(
+                    found == own,
+                    "the key {:?} is in partition {found} of {name}, and the job would write it to partition {own}, as \
+                     Java's clients do. Its old row would stay for good, so insert into another table",
+                    String::from_utf8_lossy(key)
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Fails if that edit would let compaction remove records that others have written, or a job that it `replaces`.

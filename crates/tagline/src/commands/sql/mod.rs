@@ -152,6 +152,7 @@ impl Executor {
                     let reads_again = jobs.replacing.replace && jobs.reprocess;
                     startup::pin(insert, reads_again, admin.client(), &catalog).await?;
                     let name = insert.spec.name.as_deref().unwrap_or_default();
+                    compaction::check_places_of_keys(insert, admin, &catalog).await?;
                     if let Some(mut request) = jobs.request(insert, &copy)? {
                         compaction::check_loses_nothing(insert, admin, &catalog, true).await?;
                         match self.jobs.check {

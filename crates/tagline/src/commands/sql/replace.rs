@@ -70,6 +70,7 @@ impl Options {
             spec: ReplacementSpec { job: spec, reprocesses: self.reprocess },
             allows_drop: self.replacing.allow_drop,
             taken_over: insert.taken_over.clone(),
+            compacted: Vec::from_iter(insert.is_upsert.then(|| insert.stream.clone())),
             command: ClaimingCommand::Sql,
             wait: WAIT,
         }))
