@@ -11,9 +11,11 @@ CREATE TABLE judged (click_id STRING, impression_id STRING, ip STRING, ts BIGINT
 CREATE TABLE clicks (click_id STRING, impression_id STRING, ts BIGINT, heartbeat BOOLEAN);
 CREATE TABLE blocked (ip STRING PRIMARY KEY, clicks BIGINT);
 
-INSERT INTO judged SELECT *, heartbeat IS NOT TRUE AND (ip IN ('203.0.113.7')) IS TRUE FROM raw_clicks;
-INSERT INTO blocked SELECT ip, COUNT(*) FROM judged WHERE is_fraud GROUP BY ip;
-
--- Billing may be running already. From now on, only the filter writes its clicks.
+-- Billing may be running already. From now on, only the filter writes its clicks. This job comes first, so that
+-- the streams in front of it are created with as many partitions as `clicks` has.
 SET 'take-over' = 'clicks';
 INSERT INTO clicks SELECT click_id, impression_id, ts, heartbeat FROM judged WHERE NOT is_fraud;
+
+SET 'take-over' = 'judged';
+INSERT INTO judged SELECT *, heartbeat IS NOT TRUE AND (ip IN ('203.0.113.7')) IS TRUE FROM raw_clicks;
+INSERT INTO blocked SELECT ip, COUNT(*) FROM judged WHERE is_fraud GROUP BY ip;

@@ -79,7 +79,7 @@ groups:
         annotations:
           summary: "Over about 1% of a stream is rejected. `tagline status` quotes the last error."
       - alert: TaglineJobFallingBehind
-        expr: tagline_job_lag_records > 1e6 and deriv(tagline_job_lag_records[5m]) > 0
+        expr: tagline_job_lag_records > 1e6 and deriv(tagline_job_lag_records[5m]) > 0 and tagline_job_stopped == 0
         for: 5m
         labels: { severity: page }
         annotations:

@@ -37,14 +37,14 @@ fn end_of_count(position: Time) -> Second {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Place {
     pub position: Time,
-    /// What the nodes' clocks showed when it was logged.
+    /// What the nodes' clocks showed when it was logged, or the steady time if that is later. Positions keep up with that.
     clock: Second,
 }
 
 impl Place {
     /// Its position is set later, since a decoder does not know that.
     pub fn new(clocks: LogClocks) -> Self {
-        Self { position: 0, clock: clocks.wall / 1000 }
+        Self { position: 0, clock: clocks.wall.max(clocks.steady) / 1000 }
     }
 
     /// The position by which all charges that count for it have come.
