@@ -8,4 +8,4 @@ Fixed. It was found by the tester of data formats and connectors, and the case i
 
 **The fix.** It is also decoded if a header names its schema, or if the subject `STREAM-key` exists. Decoding every key that looks framed would have made plain binary keys wait for the registry.
 
-**The test** is the case.
+**The test** is `test_a_sink_sql_billing_and_a_search_agree_on_generated_rows_and_keys_in_every_format` in `tests/postgres/test_schemas.py`.

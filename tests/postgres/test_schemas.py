@@ -1,6 +1,8 @@
 """Avro and Protobuf fill a table as their JSON would. The records are encoded by hand, so their bytes are in plain sight."""
 
 import json
+import random
+import time
 import urllib.request
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -48,6 +50,45 @@ class SchemaTest(SinkFixture):
         wait_for("both rejects", lambda: len(self.rejects()) == 2)
         self.assertEqual(sorted("not in the registry" if "registry" in it["error"] else it["error"][:23] for it in self.rejects()),
                          ["not in the registry", "the record is cut short"])
+
+    def test_a_sink_sql_billing_and_a_search_agree_on_generated_rows_and_keys_in_every_format(self) -> None:
+        self.prepare("impressions", "impression_id text PRIMARY KEY, advertiser text, cpc bigint")
+        self.cluster.run("job", "start", "billing", "--partitions", "1")
+        self.addCleanup(self.cluster.run, "job", "stop", "billing")
+        self.cluster.run(*self.command("--key", "impression_id"))
+        row = record(impression_id="string", advertiser="string", cpc="long", ts="long")
+        union = json.dumps([{"type": "record", "name": "First", "fields": []}, json.loads(row)])
+        proto = 'syntax = "proto3"; message R { map<string, string> m = 9; message S { string impression_id = 1; string advertiser = 2; int64 cpc = 3; int64 ts = 4; } }'
+        plain, branch, message, framed = (self.register(f"row{at}", *it) for at, it in enumerate([(row,), (union,), (proto, "PROTOBUF"), ("{}", "JSON")]))
+        text_key, json_key = self.register("impressions-key", '"string"'), self.register("key", '{"type": "string"}', "JSON")
+        rng, now = random.Random(1), int(time.time() * 1000)
+        rows = sorted((f"i{n:02}", "".join(rng.choices('a "é{}\\', k=rng.randrange(1, 20))), rng.randrange(1, 10**9)) for n in range(60))
+        keys, records = {}, []
+        for name, advertiser, cpc in rows:
+            event, texts = {"impression_id": name, "advertiser": advertiser, "cpc": cpc, "ts": now}, [name.encode(), advertiser.encode()]
+            fields = b"".join(bytes([tag, len(it)]) + it for tag, it in zip(b"\x0a\x12", texts, strict=True)) + b"\x18" + varint(cpc) + b"\x20" + varint(now)
+            price = {"field": "cpc", "type": "int64"}
+            keys[name] = rng.choice([name.encode(), text_key + avro(name.encode()), json_key + json.dumps(name).encode()])
+            records.append((keys[name], rng.choice([
+                event, framed + json.dumps(event).encode(), {"schema": {"type": "struct", "fields": [price]}, "payload": event},
+                plain + avro(*texts, cpc, now), branch + avro(1, *texts, cpc, now), message + b"\4\0\0" + fields,
+            ])))
+        self.send(*records)
+        self.expect(rows)
+        for name, _, cpc in rows[:12]:
+            self.assertIn(str(cpc), self.cluster.run("stream", "read", "impressions", "--key", json.dumps(name)))
+        self.name = "clicks"
+        self.send(*((name, {"click_id": name, "impression_id": name, "ts": now}) for name, _, _ in rows))
+        wait_for("the charges", lambda: len(self.cluster.records("charges")) == len(rows))
+        charges = [json.loads(it["value"]) for it in self.cluster.records("charges")]
+        self.assertEqual(sorted((it["impression_id"], it["advertiser"], it["amount"]) for it in charges), rows)
+
+        self.name = "impressions"
+        self.send(*((keys[name], None) for name, _, _ in rows[30:]))
+        self.expect(rows[:30])
+        query = "CREATE TABLE impressions (impression_id STRING PRIMARY KEY, advertiser STRING, cpc BIGINT); SET 'execution.runtime-mode' = 'batch'; SELECT * FROM impressions"
+        selected = [json.loads(it) for it in self.cluster.run("sql", "--json", "-e", query).splitlines() if it.startswith("{")]
+        self.assertEqual(sorted((it["impression_id"], it["advertiser"], it["cpc"]) for it in selected), rows[:30])
 
     def test_a_tombstones_key_names_the_row_that_its_value_made(self) -> None:
         for at, (column, kind, is_record) in enumerate([("text", "string", True), ("text", "string", False), ("bytea", "bytes", True), ("bytea", "bytes", False)]):

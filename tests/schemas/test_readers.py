@@ -245,6 +245,33 @@ class Following(unittest.TestCase):
         cluster.run("settings", "--schema-registry", "none")
         wait_for("its own API", lambda: Api(cluster.address)("GET", "/subjects") == [])
 
+    def test_a_registry_is_followed_only_if_the_clusters_ids_keep_their_meaning(self) -> None:
+        other, cluster = Cluster(), Cluster()
+        self.addCleanup(other.close)
+        self.addCleanup(cluster.close)
+        theirs, ours = Api(other.address), Api(cluster.address)
+        for api in theirs, ours:
+            api("PUT", "/mode", mode="IMPORT")
+
+        def add(api: Api, number: int, *fields: str, doc: str = "") -> None:
+            schema = {"type": "record", "name": "Bid", "doc": doc, "fields": [{"name": it, "type": "long"} for it in fields]}
+            self.assertEqual(api.register(f"s{number}", json.dumps(schema), id=number), number)
+
+        def follow() -> str:
+            return str(cluster.attempt("settings", "--schema-registry", f"http://{other.address.split(',')[0]}").stderr)
+
+        for number in range(1, 21):
+            add(ours, number, "cpc", "floor")
+        for number in range(1, 20):
+            add(theirs, number, "cpc", "floor", doc="changes no byte")
+        self.assertIn("lacks the cluster's schema 20", follow())
+        add(theirs, 21, "floor", "cpc")
+        self.assertEqual(follow(), "")
+        cluster.run("settings", "--schema-registry", "none")
+        wait_for("its own API", lambda: ours("GET", "/mode") == {"mode": "IMPORT"})
+        add(ours, 21, "cpc", "floor")
+        self.assertIn("the id 21 stands for another schema", follow())
+
 
 class Outage(unittest.TestCase):
     def test_an_outage_of_the_registry_delays_records_and_rejects_none(self) -> None:

@@ -3,6 +3,8 @@
 //! In a text, the messages that maps and groups imply come after all that are declared. In a descriptor, and in a text
 //! that spells an entry out, each is where it stands.
 
+use std::collections::{HashMap, HashSet};
+
 use prost_reflect::prost::Message;
 use prost_reflect::{DescriptorPool, DynamicMessage, FileDescriptor, MessageDescriptor};
 use serde_json::{Value, json};
@@ -29,8 +31,9 @@ pub fn with_short_maps(file: &FileDescriptor, slots: &[MessageSlot]) -> Option<S
 fn is_shifted(file: &FileDescriptor, slots: &[MessageSlot]) -> bool {
     fn differ(declared: Vec<MessageDescriptor>, slots: &[MessageSlot]) -> bool {
         declared.iter().zip(slots).any(|(message, slot)| {
-            let made = Vec::from_iter(message.fields().filter_map(|it| made_for(&it)));
-            let inner = message.child_messages().filter(|it| !made.contains(it));
+            let made = message.fields().filter_map(|it| Some(made_for(&it)?.name().to_owned()));
+            let made = HashSet::<_>::from_iter(made);
+            let inner = message.child_messages().filter(|it| !made.contains(it.name()));
             message.name() != slot.name || differ(inner.collect(), &slot.inner)
         })
     }
@@ -56,7 +59,7 @@ fn reorder(parent: &mut DynamicMessage, field: &str, slots: &[MessageSlot]) {
         return;
     };
     let places = slots.iter().enumerate().map(|(at, slot)| (slot.name.as_str(), at));
-    let places = std::collections::HashMap::<_, _>::from_iter(places);
+    let places = HashMap::<_, _>::from_iter(places);
     messages.sort_by_cached_key(|it| {
         let name = it.as_message().and_then(|it| it.get_field_by_name("name"));
         name.and_then(|it| places.get(it.as_str()?).copied()).unwrap_or(usize::MAX)

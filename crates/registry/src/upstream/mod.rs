@@ -140,11 +140,17 @@ impl Follower {
             }
             Wanted::Latest(_) => root.id.context("the followed registry gives a version no id")?,
         };
-        let mut subjects =
-            match self.upstream.get::<Vec<Use>>(&format!("/schemas/ids/{id}/versions")).await? {
-                Said::Found(uses) => BTreeSet::from_iter(uses.into_iter().map(|it| it.subject)),
-                Said::Absent | Said::NoPath => BTreeSet::new(),
-            };
+        // Only users' rights go by these, and they are asked for again when a user lacks one. So no task waits for them.
+        let uses = self.upstream.get::<Vec<Use>>(&format!("/schemas/ids/{id}/versions")).await;
+        let mut subjects = match uses {
+            Ok(Said::Found(uses)) => BTreeSet::from_iter(uses.into_iter().map(|it| it.subject)),
+            Ok(Said::Absent | Said::NoPath) => BTreeSet::new(),
+            Err(error) if store.copy().schemas.contains_key(&id) => return Err(error),
+            Err(error) => {
+                tracing::warn!(id, "a schema is copied without its subjects: {error:#}");
+                BTreeSet::new()
+            }
+        };
         if let Wanted::Latest(subject) = name {
             subjects.insert(subject.into());
         }

@@ -10,12 +10,17 @@ use prost_reflect::prost_types::FileDescriptorProto;
 use prost_reflect::{FileDescriptor, MessageDescriptor};
 use protox::file::{File, FileResolver, GoogleFileResolver};
 
+use super::wire::take_field;
 use super::{scan, syntax};
 use crate::limits::{NameBudget, quoted};
 use crate::{SchemaError, Source, known_imports};
 
 /// The name under which a schema is compiled. No import can have it.
 const ROOT_FILE: &str = "<schema>";
+/// The library searches all of a file's positions for each of its errors. So a longer file goes to it without any.
+const MAX_LOCATED_BYTES: usize = 32 << 10;
+/// The field of a `FileDescriptorProto` that has those.
+const POSITIONS_FIELD: u32 = 9;
 
 /// A schema and all that it imports. Each file has passed the scan.
 pub(crate) struct Files {
@@ -124,13 +129,33 @@ impl FileResolver for Texts {
                 None => GoogleFileResolver::new().open_file(name),
             };
         };
-        let Some(mut descriptor) = as_descriptor(text) else {
-            return File::from_source(name, text);
+        let is_long = text.len() > MAX_LOCATED_BYTES;
+        let mut descriptor = match as_descriptor(text) {
+            Some(descriptor) if is_long => without_positions(&descriptor),
+            Some(descriptor) => descriptor,
+            None if is_long => {
+                let mut file = File::from_source(name, text)?.file_descriptor_proto().clone();
+                file.source_code_info = None;
+                return Ok(File::from_file_descriptor_proto(file));
+            }
+            None => return File::from_source(name, text),
         };
         // It is known by the name under which it is imported. Of two values for a field, the last counts.
         prost_reflect::prost::encoding::string::encode(1, &name.to_owned(), &mut descriptor);
         File::decode_file_descriptor_proto(&descriptor[..]).map_err(protox::Error::new)
     }
+}
+
+/// The descriptor has passed the scan.
+fn without_positions(mut descriptor: &[u8]) -> Vec<u8> {
+    let (mut kept, mut start) = (Vec::new(), descriptor);
+    while let Ok((number, ..)) = take_field(&mut descriptor, 0) {
+        if number != POSITIONS_FIELD {
+            kept.extend(&start[..start.len() - descriptor.len()]);
+        }
+        start = descriptor;
+    }
+    kept
 }
 
 /// Every statement of a `.proto` file has a character that base64 lacks.

@@ -161,3 +161,19 @@ fn deep_options_and_long_names_are_refused_before_the_library_sees_them() {
     });
     protobuf(&deepest).parse().unwrap();
 }
+
+#[test]
+fn a_long_file_reaches_the_library_without_the_positions_that_each_error_would_search() {
+    let text = String::from_iter((0..10_000).map(|it| format!("message M{it} {{}}")));
+    let located =
+        protox::file::File::from_source("a", &text[..text.find("message M3000").unwrap()]).unwrap();
+    for text in [text, BASE64_STANDARD.encode(located.file_descriptor_proto().encode_to_vec())] {
+        let Ok(Parsed::Protobuf(file, slots)) = protobuf(&text).parse() else { panic!() };
+        assert_eq!(
+            (file.messages().len(), &file.file_descriptor_proto().source_code_info),
+            (slots.len(), &None)
+        );
+    }
+    let error = protobuf(&"message A {}".repeat(80_000)).parse().unwrap().check().unwrap_err();
+    assert!(error.0.contains("'A' is defined twice"), "{error}");
+}
