@@ -10,6 +10,6 @@
 
 **Test.** `fetches_do_not_name_a_start_that_is_on_the_move`.
 
-**What remains.** A trim can still come between that ListOffsets and the fetch, as in Kafka, though trims are more frequent here.
+A trim could still come [between that ListOffsets and the fetch](seek-that-races-a-trim-jumps-to-the-end.md).
 
 **Cost.** Fetched partitions are described every second, where it was every five.
