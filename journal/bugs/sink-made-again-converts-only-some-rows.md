@@ -10,4 +10,4 @@
 
 Taking moves from the later survivors was rejected. Their tombstones may be gone already, and a later record's old key may be another row's.
 
-**Test.** The case, which begins with the real 0.5.0.
+**Test.** `test_it_stops_if_compaction_has_replaced_records_while_there_was_no_sink`, and the case, which begins with the real 0.5.0.

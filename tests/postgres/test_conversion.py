@@ -127,6 +127,15 @@ class ConversionTest(SinkFixture):
         self.expect([(1, 0), (13, 2), (15, 1), (18, 2), (19, 1), (22, 3)], "(SELECT extract(hour FROM at)::int, n FROM strayed) t")
         self.expect([(8,)], "(SELECT DISTINCT extract(hour FROM seen)::int FROM strayed WHERE extract(hour FROM at) <> 13) t")
 
+    def test_it_stops_if_compaction_has_replaced_records_while_there_was_no_sink(self) -> None:
+        self.begin_hours("overtaken", "--cleanup", "compact")
+        self.cluster.run("sink", "remove", "overtaken")
+        self.send(*(total(12, amount) for amount in range(100, 200)), total(14, None))
+        wait_for("compaction", lambda: len(self.cluster.records("overtaken")) == 5, 120)
+        self.cluster.attempt(*self.command("--key", "at", url=self.postgres.url("?options=-c%20TimeZone%3DEurope/Berlin")))
+        self.await_error("compaction has passed")
+        self.expect([(hour - 1, hour, hour) for hour in range(10, 15)], HOURS.format("overtaken"))
+
     def test_it_stops_if_it_cannot_convert_until_the_operator_has(self) -> None:
         admin = AdminClient({"bootstrap.servers": self.cluster.address})
         for name, obstacle in (("referred", "a foreign key"), ("expired", "no longer has")):

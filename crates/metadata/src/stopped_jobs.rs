@@ -32,8 +32,13 @@ pub async fn fence(
     }
     join_all(fences).await.into_iter().try_for_each(|outcome| outcome.map(drop))?;
     if job.plan.connector.is_some() {
-        // The task's clock may be slower.
-        tokio::time::sleep(SINK_LEASE + SINK_LEASE / 20).await;
+        outlast_sink_lease().await;
     }
     Ok(())
+}
+
+/// Waits until no task of a sink that has just been fenced or removed takes further records.
+pub async fn outlast_sink_lease() {
+    // The task's clock may be slower.
+    tokio::time::sleep(SINK_LEASE + SINK_LEASE / 20).await;
 }

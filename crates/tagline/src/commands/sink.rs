@@ -100,6 +100,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Show { name, json: false } => show(&find(&admin, &name).await?)?,
         Action::Remove { name } => {
             admin.edit(Edit::RemoveJob(find(&admin, &name).await?.name)).await?;
+            tagline_metadata::stopped_jobs::outlast_sink_lease().await;
             line(format_args!("removed {name}"))?;
         }
     }
