@@ -15,7 +15,8 @@ A consumer whose own place is deleted must still get the error. So this does not
 | Answer with an offset some seconds ahead of the trim | It hides records that are retained, and cannot foresee a trim by size. |
 
 **What remains.** The protocol does not say why an offset is fetched. A consumer that asks only for the beginning, and then resumes at a committed offset that is exactly that beginning, gets no error if a trim comes in between.
-A new consumer that asks for both ends before it seeks still has the race.
+A new consumer that asks for both ends before it seeks still has the race. So does one whose partition changes its leader between the two requests.
+On a saturated machine 10 of 206 consumers still started at the end, and both that were traced had met such a change.
 
 **Tests.** `a_seek_to_the_beginning_follows_a_trim_but_a_consumers_own_place_does_not` and `a_fetch_is_a_seek_only_if_its_offset_cannot_be_the_consumers_own_place`.
 
