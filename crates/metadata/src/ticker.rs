@@ -167,7 +167,9 @@ impl Clock {
             }
             self.homes_at_zero = homes;
         }
-        self.round = Round { notice: self.shortages.start_round(self.stamp), ..Round::default() };
+        // A job that is stopped would act on a notice long after the shortage.
+        let notice = job.running.then(|| self.shortages.start_round(self.stamp)).flatten();
+        self.round = Round { notice, ..Round::default() };
         for (_, what) in
             catalog.moves().filter(|(_, it)| inputs().any(|tag| it.tags.contains(&tag)))
         {

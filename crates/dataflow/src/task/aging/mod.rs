@@ -131,6 +131,11 @@ impl Aging {
         self.senders.note(tag, sender, age)
     }
 
+    /// Has the task give up no state for a notice that was logged up to this stamp, since that was meant for other tasks.
+    pub fn ignore_shortages_through(&mut self, stamp: Stamp) {
+        self.senders.raise_stale_through(stamp);
+    }
+
     /// Has the next commit keep the lanes' ages.
     pub fn note_unsaved(&mut self) {
         self.is_saved = false;
@@ -160,7 +165,7 @@ impl Aging {
     ) {
         let (mut ages, mut all_ticks) = (BTreeMap::<usize, (Time, Time)>::new(), Vec::new());
         for (parent, successions) in parents.iter().zip(successions) {
-            let (mut ticks, mut stages) = Default::default();
+            let (mut ticks, mut stages): (Ticks, _) = Default::default();
             parent
                 .aging
                 .saved
@@ -172,6 +177,8 @@ impl Aging {
                 let age = ages.entry(stage).or_insert((logged, settled));
                 *age = (age.0.max(logged), age.1.min(settled));
             }
+            self.ignore_shortages_through(ticks.last_stamp());
+            parent.aging.senders.pass_stale_through_to(&mut self.senders);
             all_ticks.push((ticks, &parent.inputs));
         }
         let stages = planned.place().0;
@@ -242,8 +249,9 @@ impl Task {
         // Every feed has the notice.
         let is_first_feed = || self.inputs.partitions().all(|(_, other)| feed <= other);
         if let Some(fullness) = fullness.filter(|_| is_first_feed()) {
-            self.commit_policy.is_wanted |=
-                super::room::announce(fullness, &self.lanes, &mut self.step);
+            // A stale notice is committed too, so that another follows if disks are still short.
+            self.commit_policy.is_wanted |= tick.mark.stamp <= self.aging.senders.stale_through()
+                || super::room::announce(fullness, &self.lanes, &mut self.step);
             self.commit_policy.is_wanted |= self.changelog.compact(self.markers.end());
         }
         self.commit_policy.is_wanted |=

@@ -8,7 +8,7 @@
 //! slice = sender, an age that none of its events exceeds until its next slice, its settled age, [the log's time at that]
 //! ```
 
-use tagline_log::{Slice, Tag};
+use tagline_log::{Slice, Stamp, Tag};
 use tagline_state::encoding::{DecodeError, put, take};
 use tagline_state::{Age, SharedStore, Table, Time};
 
@@ -19,6 +19,8 @@ use crate::task::sorter::Sorter;
 
 /// How much age passes between a sender's slices. Each goes to every receiver, and costs a commit.
 const GRAIN_MS: Time = 2_000;
+/// Under this key, which no sender has, the table of ages keeps the stamp up to which notices of a shortage are stale.
+const STALE_KEY: (Tag, u32) = (Tag::ticks(0), 0);
 
 /// One task's age for one shuffle. It is not saved.
 pub(super) struct AgeAnnouncer {
@@ -117,6 +119,25 @@ impl Senders {
 
     pub fn store(&self) -> SharedStore {
         self.saved.store()
+    }
+
+    pub fn stale_through(&mut self) -> Stamp {
+        self.saved.get(&STALE_KEY).map_or(Stamp::ZERO, |it| Stamp(*it as u64))
+    }
+
+    /// For a parent in a rescale, which has only been replayed.
+    pub fn pass_stale_through_to(&self, heir: &mut Self) {
+        self.saved.for_each(|key, &stamp| {
+            if key == STALE_KEY {
+                heir.raise_stale_through(Stamp(stamp as u64));
+            }
+        });
+    }
+
+    pub fn raise_stale_through(&mut self, stamp: Stamp) {
+        if stamp > self.stale_through() {
+            self.saved.insert(&STALE_KEY, stamp.0 as Time);
+        }
     }
 
     /// Goes on in a stage from one of a parent's.

@@ -59,6 +59,11 @@ impl Ticks {
         Age { logged: self.bound, settled: self.slowest(inputs).map_or(Time::MAX, |it| it.0) }
     }
 
+    /// The stamp of the last tick that any feed has had.
+    pub fn last_stamp(&self) -> Stamp {
+        self.last.values().flat_map(BTreeMap::values).map(|it| it.1).max().unwrap_or_default()
+    }
+
     /// The stamp above which ticks are still needed, for each shard that may have some for the task.
     pub fn holds(&self, inputs: &Inputs) -> Vec<(ShardId, Stamp)> {
         let mut shards = BTreeSet::from_iter(inputs.partitions().map(|(tag, _)| tag.anchor()));

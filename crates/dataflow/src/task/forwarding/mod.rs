@@ -16,7 +16,7 @@ use std::panic::resume_unwind;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{ShardId, Slice, Tag};
+use tagline_log::{ShardId, Slice, Stamp, Tag};
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{Age, SharedStore, Table, Time, Unavailable};
 
@@ -407,6 +407,10 @@ impl Task {
         let Some(forwarding) = &mut self.forwarding else { return };
         if let Some(placement) = placement {
             forwarding.move_state(&mut self.lanes, &mut self.step, placement);
+            if forwarding.phase == Phase::Running {
+                // It has other state now, and the move itself may have made the disks short of room.
+                self.aging.ignore_shortages_through(Stamp(self.step.read_to as u64));
+            }
         }
         let Forwarding { phase, age, lanes, report, .. } = forwarding;
         report.is_outdated = report.is_outdated

@@ -1,0 +1,16 @@
+# A new task gives up state for a shortage that is over
+
+**Found by** a review of billing and its engine at release 0.6.0. Its case is `new-task-acts-on-a-shortage-that-is-over`.
+
+**How it showed.** Minutes after a full disk had been freed, partitions and tasks were added. 486 of 1,000 waiting clicks went unbilled.
+
+**Cause.** A task without a parent reads all ticks that are not trimmed, and obeyed their notices once the move had brought it state. A task with several parents could obey one twice, and a job that was resumed obeyed the last one however old it was.
+
+**Fix.** A rescale's new task saves the stamp of the last tick that any parent had read, and later that at which its move ended. It gives up nothing for a notice up to there.
+It commits instead, so the next notice comes two rounds later if disks are still short. A job that is stopped gets no notice.
+
+**What failed.** Ignoring every notice from before an instance's fence needs nothing saved. But two instances then drop different state, which `simulate shedding` caught in 6 of 24 seeds.
+
+**Test.** `a_task_that_a_rescale_adds_gives_up_nothing_for_a_shortage_that_is_over`.
+
+**Limit.** A task whose worker was away during a shortage still obeys that shortage's notices when it comes back.
