@@ -36,6 +36,9 @@ pub trait ChargeFlag: Data {
     /// Notes by how many seconds its impression's `ts` precedes its record, unless it is set.
     fn note_delay(&mut self, delay: Second);
 
+    /// The delay that was noted, unless it is set.
+    fn delay(&self) -> Option<Second>;
+
     /// Sets it, and gives the fields and the delay that it had.
     fn set(&mut self) -> (Carried, Option<Second>);
 }
@@ -64,6 +67,13 @@ impl ChargeFlag for Charged {
         }
     }
 
+    fn delay(&self) -> Option<Second> {
+        match *self {
+            Self::NoSince(delay) | Self::NoSinceWith(delay, _) => Some(delay),
+            Self::No | Self::Yes | Self::NoWith(_) => None,
+        }
+    }
+
     #[inline]
     fn set(&mut self) -> (Carried, Option<Second>) {
         match std::mem::replace(self, Self::Yes) {
@@ -88,6 +98,10 @@ impl ChargeFlag for bool {
         unreachable!("version 2 has no adjustments")
     }
 
+    fn delay(&self) -> Option<Second> {
+        None
+    }
+
     fn set(&mut self) -> (Carried, Option<Second>) {
         *self = true;
         (Carried::default(), None)
@@ -108,6 +122,13 @@ impl<S: ChargeFlag> Held<S> {
     /// Notes the second in which it was logged. Beside its `ts`, that takes about one byte.
     pub fn note_logged(&mut self, second: Second, ts: Time) {
         self.charged.note_delay(second - ts / 1000);
+    }
+
+    /// Notes the second of another copy, if that was logged sooner. A forwarded copy can arrive after later ones.
+    pub fn note_copy(&mut self, second: Second, ts: Time) {
+        if self.charged.delay().is_some_and(|delay| second - ts / 1000 < delay) {
+            self.note_logged(second, ts);
+        }
     }
 
     /// Notes that it is charged. Gives the fields for its charge, and the second in which it was logged if that was noted.

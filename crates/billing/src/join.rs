@@ -36,6 +36,8 @@ pub struct Limits {
     pub attribution: Duration,
     pub initial_attribution: Duration,
     pub grace: Grace,
+    /// For how long impressions are kept, as far as there is room, if an explicit grace asks for less.
+    pub longest_hold: Duration,
     pub skew: Duration,
     /// Version 2 gives up nothing.
     pub when_full: Option<WhenFull>,
@@ -78,7 +80,7 @@ impl<V: Version> Join<V> {
         if V::REMEMBERS {
             held = state.archived(held, grace.promised());
             if grace != Grace::Auto {
-                held = held.kept_for(0);
+                held = held.kept_for(millis(limits.longest_hold));
             }
         }
         let (old_floors, waiting) = (OldFloors::new(state), WaitingClicks::new(state));
@@ -126,10 +128,11 @@ impl<V: Version> Join<V> {
     fn on_impression(&mut self, id: &Id, impression: V::Impression, out: &mut Out<'_, Outcome>) {
         let ((impression, carried), key, ts) = (impression.split(), pack(id), out.time());
         let expiry = self.expiry(ts);
-        let earlier = self.find_indexed(&key);
-        if let Some(first) = earlier.as_ref().filter(|it| it.place == Place::Young) {
+        let mut earlier = self.find_indexed(&key);
+        if let Some(first) = earlier.as_mut().filter(|it| it.place == Place::Young) {
             // Rule 2: it may have been sent again with its click, which must still find it.
             if V::REMEMBERS && first.expiry == expiry {
+                self.second(out).inspect(|&second| first.held.note_copy(second, ts));
                 self.held.insert_capped(&key, &first.held, expiry, Time::MIN);
             }
             return;
@@ -407,6 +410,12 @@ impl<V: Version> Process for Join<V> {
             Either::Left(_) => {}
             Either::Right(_) => self.prefetch_click(&key, ts),
         }
+    }
+
+    /// [`Join::inherit_charges`] waits for the first event, and cannot read the archive.
+    fn on_turn_end(&mut self, _: &mut Out<'_, Outcome>) {
+        let has_inherited = self.charges.as_ref().is_none_or(|it| it.floor() >= NONE_FORGOTTEN);
+        self.held.put_off_archiving(!has_inherited);
     }
 
     fn prefetch_timer(&mut self, id: &Id) {

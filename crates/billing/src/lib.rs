@@ -142,12 +142,13 @@ fn define<V: Version, T: 'static>(
     job.adjustable("grace");
     job.adjustable("lateness");
     job.grace_between(grace.promised(), grace.most());
-    let mut when_full = None;
+    let (mut when_full, mut longest_hold) = (None, Duration::ZERO);
     if V::REMEMBERS {
         job.former_default("grace", "1h", "charges");
         let horizon =
             job.duration("horizon", (7 * DAY).max(attribution.saturating_add(grace.most())));
         job.horizon(horizon);
+        longest_hold = horizon.min(attribution.saturating_add(DAY));
         job.adjustable("horizon");
         when_full = Some(job.param("when-full", WhenFull::Refuse));
         job.adjustable("when-full");
@@ -178,8 +179,15 @@ fn define<V: Version, T: 'static>(
     }
 
     // Rules 1, 2 and 8: every click has exactly one outcome, whichever partition it was sent to.
-    let limits =
-        Limits { attribution, initial_attribution, grace, skew, when_full, has_adjustments };
+    let limits = Limits {
+        attribution,
+        initial_attribution,
+        grace,
+        longest_hold,
+        skew,
+        when_full,
+        has_adjustments,
+    };
     let (impressions, shown) = impressions.branch(Activity::of_impression);
     let (matches, unbilled) = impressions
         .key_by(|impression| impression.impression_id().clone())

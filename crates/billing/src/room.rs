@@ -13,14 +13,12 @@ pub struct RoomPolicy {
     when_full: WhenFull,
     /// Rule 6: for how long an impression is held, and so a charge remembered at the least.
     promised: Duration,
-    /// Whether impressions and clicks are held for longer than that.
-    holds_more: bool,
 }
 
 impl RoomPolicy {
     pub fn new(when_full: WhenFull, attribution: Duration, grace: Grace) -> Self {
         let promised = attribution.saturating_add(grace.promised());
-        Self { when_full, promised, holds_more: grace == Grace::Auto }
+        Self { when_full, promised }
     }
 
     /// Gives up the impressions and clicks that are older than was promised, and then such charges. Only if there are none, producers are refused and the user
@@ -31,10 +29,8 @@ impl RoomPolicy {
         charges: &mut dyn Shed,
         [impressions, clicks]: [&mut dyn Shed; 2],
     ) {
-        let mut shed_events = |age| {
-            self.holds_more
-                && shortage.shed_beyond(age, impressions) | shortage.shed_beyond(age, clicks)
-        };
+        let mut shed_events =
+            |age| shortage.shed_beyond(age, impressions) | shortage.shed_beyond(age, clicks);
         // While age runs, there is always a little to give up. That must not spare the charges.
         if shed_events(self.promised.saturating_add(self.promised / 8)) {
             return;

@@ -199,7 +199,7 @@ fn full_disks_cost_old_impressions_and_clicks_before_charges_and_nothing_of_the_
 
 #[test]
 fn a_job_of_version_2_keeps_its_hour_until_it_is_told_otherwise() {
-    for (params, outcome) in [(&[][..], "expired"), (&[("grace", "auto")], "charged")] {
+    for (params, lone_rows) in [(&[][..], 1), (&[("grace", "auto")], 0)] {
         let mut it = exchange_of(Rehearsal::new(BILLING_2));
         it.show("unclicked", START);
         assert_eq!(it.pair("charged", START), "charged");
@@ -207,11 +207,11 @@ fn a_job_of_version_2_keeps_its_hour_until_it_is_told_otherwise() {
         it.job.upgrade_with(BILLING, &[("lateness", "1s")]).unwrap();
         it.pass(3 * HOUR);
         it.show("charged", START);
-        ["unclicked", "charged"].iter().for_each(|id| it.click(id, START));
+        ["unclicked", "charged", "lone"].iter().for_each(|id| it.click(id, START));
         it.pass(2 * HOUR);
         let outcomes = it.settle();
-        assert_eq!(outcomes[0], outcome);
-        assert!(outcomes.len() == 2 && outcomes[1] != "charged", "{outcomes:?}");
+        assert_eq!(outcomes[..2], ["charged", "duplicate"]);
+        assert_eq!(outcomes.len(), 2 + lone_rows, "{outcomes:?}");
     }
 }
 
@@ -311,4 +311,50 @@ fn moved_clicks_keep_to_a_grace_that_is_then_shortened() {
     it.job.upgrade_with(BILLING, &[("grace", "1s")]).unwrap();
     it.pass(20_000);
     assert_eq!(it.job.take_records("unbilled").len(), 50);
+}
+
+fn with_short_grace(horizon: &str) -> Exchange {
+    let mut it = with_defaults(1);
+    it.job
+        .upgrade_with(BILLING, &[("attribution", "5s"), ("grace", "5s"), ("horizon", horizon)])
+        .unwrap();
+    it
+}
+
+#[test]
+fn beyond_an_explicit_grace_an_impression_is_kept_for_a_day_or_the_horizon() {
+    for (horizon, kept) in [("7days", DAY), ("2h", 2 * HOUR), ("1m", MINUTE)] {
+        let mut it = with_short_grace(horizon);
+        ["in time", "too late"].iter().for_each(|id| it.show(id, START));
+        it.pass(kept - 1);
+        it.job.crash();
+        assert_eq!(it.job.archive_bytes() > 0, kept > HOUR);
+        it.click("in time", START);
+        it.pass(kept / 8);
+        it.click("too late", START);
+        assert_eq!(it.settle(), ["charged", "expired"], "horizon {horizon}");
+    }
+}
+
+#[test]
+fn full_disks_cost_the_impressions_beyond_an_explicit_grace_before_any_charge() {
+    let mut it = with_short_grace("7days");
+    it.show("old", START);
+    assert_eq!(it.pair("charged", START), "charged");
+    it.pass(HOUR);
+    it.job.announce_shortage(Full);
+    it.click("old", START);
+    assert_eq!(it.settle(), ["expired"]);
+    assert_eq!(it.pair("charged", START), "duplicate");
+}
+
+#[test]
+fn the_first_of_two_impressions_stays_while_a_silent_partition_holds_it_beyond_an_explicit_grace() {
+    let mut it = with_short_grace("7days");
+    it.show("i", START);
+    it.job.run();
+    it.job.pass_age(Duration::from_hours(2));
+    it.show("i", START + 1_000);
+    it.click("i", START + 6_000);
+    assert_eq!(it.settle(), ["outside_attribution"]);
 }

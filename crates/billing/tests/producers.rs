@@ -313,7 +313,7 @@ fn a_longer_grace_holds_each_impression_by_its_own_age_and_not_by_that_of_an_old
 #[test]
 fn the_first_of_many_clicks_that_a_longer_grace_holds_again_is_the_one_that_is_charged() {
     let mut site = Site::new();
-    site.job.upgrade_with(BILLING, &[("grace", "1m")]).unwrap();
+    site.job.upgrade_with(BILLING, &[("grace", "1m"), ("horizon", "11m")]).unwrap();
     // The others outlive their grace behind this one, and an impression then passes over them.
     site.click("i", START + HOUR);
     (0..200).for_each(|number| site.click("i", START + SECOND + number));

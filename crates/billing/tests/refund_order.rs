@@ -57,6 +57,20 @@ fn a_job_that_catches_up_applies_each_refund_after_its_click() {
 }
 
 #[test]
+fn an_impression_that_is_sent_again_does_not_date_the_charge_of_its_forwarded_copy() {
+    let mut job = start(PARTITIONS, 8, 0);
+    let ids = Vec::from_iter((0..50).map(|it| it.to_string()));
+    for stream in ["impressions", "clicks"] {
+        ids.iter().for_each(|id| send_to(&mut job, stream, 0, &pair(id, id, 1000)));
+    }
+    ids.iter().for_each(|id| send_to(&mut job, "refunds", 0, &refund(id, id, -1000)));
+    job.pass_age(6 * SECOND);
+    ids.iter().for_each(|id| job.send("impressions", id, &pair(id, id, 1000)));
+    assert_eq!(column(&mut job, "rejects", "error"), [(); 0].map(Value::from));
+    assert_eq!(job.take_records("charges").len(), 100);
+}
+
+#[test]
 fn a_click_that_was_logged_later_does_not_pay_for_a_refund_and_does_not_wait_for_it() {
     let mut job = start(PARTITIONS, 8, 0);
     send_to(&mut job, "refunds", 3, &refund("r", "acme", -5));

@@ -82,8 +82,11 @@ fn a_stalled_pair_is_charged_once_until_a_later_charge_has_been_forgotten() {
     it.pass(5 * MINUTE);
     assert_eq!([it.pair("first", START), it.pair("stalled", START - 1)], ["duplicate"; 2]);
     it.pass(3 * MINUTE);
-    assert_eq!([it.pair("first", START), it.pair("too old", START)], ["expired"; 2]);
+    assert_eq!([it.pair("first", START), it.pair("too old", START)], ["duplicate", "expired"]);
     assert_eq!(it.pair("just in time", START + 1), "charged");
+    // The first was still kept from when it had been sent again.
+    it.pass(10 * MINUTE);
+    assert_eq!(it.pair("first", START), "expired");
 }
 
 #[test]
@@ -148,7 +151,7 @@ fn clicks_that_wait_in_line_are_duplicates_of_impressions_that_came_in_any_order
 
 #[test]
 fn an_earlier_impression_finds_the_many_clicks_that_were_too_early_for_a_later_one() {
-    let mut it = Exchange::new(BILLING, 1);
+    let mut it = Exchange::with_horizon("30s", 1);
     // The others wait in line behind this one, until a longer grace holds them again.
     it.click("i", START + 10 * MINUTE);
     (0..200).for_each(|number| it.click("i", START - MINUTE + number));
@@ -169,6 +172,7 @@ fn each_unmatched_click_has_its_cause() {
     ["before", "after", "dropped"].into_iter().for_each(|id| it.show(id, now));
     it.click("after", now + 21 * SECOND);
     assert_eq!(it.settle(), ["outside_attribution"; 2]);
+    it.pass(5 * MINUTE);
     it.click("dropped", now + 20 * SECOND);
     it.click("orphan", now + 20 * SECOND + 1);
     assert_eq!(it.settle(), ["expired", "not_seen"]);
@@ -192,7 +196,10 @@ fn what_version_2_charged_is_not_charged_again_and_later_stalls_are_billed() {
     for partitioner in [Partitioner::Murmur2, Partitioner::Crc32, Partitioner::Fnv1a] {
         it.job.rescale_with(&partitioned_by(partitioner)).ok();
         it.pass(MINUTE);
-        assert_eq!([it.pair("dropped", START), it.pair("held", upgraded_at)], ["expired"; 2]);
+        assert_eq!(
+            [it.pair("dropped", START), it.pair("held", upgraded_at)],
+            ["expired", "duplicate"]
+        );
         assert_eq!(it.pair(&format!("stalled under {partitioner}"), upgraded_at + 1), "charged");
     }
 }

@@ -2,7 +2,7 @@
 
 use tagline_billing::BILLING;
 use tagline_stream::Fullness::{self, Full, NearlyFull};
-use tagline_stream::{Budget, Memory, Sizes};
+use tagline_stream::{Budget, Memory, RescaleSpec, Sizes};
 
 use crate::pages::Pages;
 use crate::placement::START;
@@ -24,6 +24,16 @@ fn notify(exchange: &mut Exchange, fullness: Fullness, notices: usize) {
     }
 }
 
+/// Sends notices until one has cost a charge. The impressions that are kept beyond the grace go before that.
+fn notify_until_forgotten(exchange: &mut Exchange, fullness: Fullness) {
+    let has_forgotten = (0..100).any(|_| {
+        notify(exchange, fullness, 1);
+        let answer: serde_json::Value = exchange.job.ask("impressions", "any").unwrap().unwrap();
+        !answer["reach"]["forgotten_through"].is_null()
+    });
+    assert!(has_forgotten);
+}
+
 /// Shows three impressions, five seconds apart. Gives their ids and times.
 fn show_three(exchange: &mut Exchange) -> [(&'static str, i64); 3] {
     ["a", "b", "c"].map(|id| {
@@ -37,7 +47,7 @@ fn show_three(exchange: &mut Exchange) -> [(&'static str, i64); 3] {
 fn nearly_full_disks_cost_the_oldest_charges_first_and_none_is_made_twice() {
     let mut exchange = exchange("refuse");
     let pairs = ["a", "b"].map(|id| (id, exchange.now, exchange.pair(id, exchange.now)));
-    notify(&mut exchange, NearlyFull, 1);
+    notify_until_forgotten(&mut exchange, NearlyFull);
     let again = pairs.map(|(id, ts, first)| [first, exchange.pair(id, ts)]);
     assert_eq!(again, [["charged", "expired"], ["charged", "duplicate"]]);
 }
@@ -82,7 +92,7 @@ fn under_shorten_unpromised_charges_go_before_any_impression() {
     let mut exchange = exchange("shorten");
     assert_eq!(exchange.pair("old", START), "charged");
     let [(id, ts), ..] = show_three(&mut exchange);
-    notify(&mut exchange, Full, 1);
+    notify_until_forgotten(&mut exchange, Full);
     exchange.click(id, ts);
     assert_eq!(exchange.settle(), ["charged"]);
     assert_eq!(exchange.pair("old", START), "expired");
@@ -144,4 +154,23 @@ fn settled_clicks_free_their_share_of_the_changelog() {
     assert_eq!(exchange.job.take::<serde_json::Value>("unbilled").len(), 2000);
     let after = exchange.job.changelog_bytes();
     assert!(after < before, "{before} bytes became {after}");
+}
+
+#[test]
+fn a_task_that_a_rescale_adds_gives_up_nothing_for_a_shortage_that_is_over() {
+    let mut exchange = exchange("shorten");
+    notify(&mut exchange, Full, 5);
+    exchange.pass(SECOND);
+    let ids = Vec::from_iter((0..100).map(|id| id.to_string()));
+    ids.iter().for_each(|id| exchange.click(id, START));
+    exchange.pass(SECOND);
+    let spec = RescaleSpec { tasks: Some(5), input_partitions: Some(4), ..RescaleSpec::default() };
+    exchange.job.rescale_with(&spec).unwrap();
+    for _ in 0..200 {
+        exchange.job.step();
+        exchange.job.crash();
+    }
+    exchange.job.run();
+    ids.iter().for_each(|id| exchange.show(id, START));
+    assert_eq!(exchange.settle(), ["charged"; 100]);
 }

@@ -32,6 +32,7 @@ fn join<const CHECKS: bool>(job: &mut Job) {
         attribution: MINUTE,
         initial_attribution: MINUTE,
         grace: Grace::Exactly(MINUTE),
+        longest_hold: Duration::ZERO,
         skew: Duration::ZERO,
     };
     let (charges, unbilled) =

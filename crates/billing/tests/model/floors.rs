@@ -53,7 +53,7 @@ fn a_shortened_grace_applies_to_what_is_held_although_age_stands_still() {
         job.pass_age(Duration::from_secs(1));
     }
     job.run();
-    job.upgrade_with(BILLING, &[("grace", "10s")]).unwrap();
+    job.upgrade_with(BILLING, &[("grace", "10s"), ("horizon", "11s")]).unwrap();
     job.run();
     for second in 0..300 {
         let click = json!({"impression_id": second, "click_id": 1, "ts": START + 1_000 * second});

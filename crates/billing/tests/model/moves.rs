@@ -106,8 +106,8 @@ fn play(seed: u64, rescales: bool) {
     let (fingerprint_bits, segment_blocks) = (pick(rng, &[7, 32]), pick(rng, &[2, 8, 1000]));
     let archive_period_ms = pick(rng, &[2_000, 240_000, 2 * STEP_MS]);
     let sizes = Sizes { fingerprint_bits, segment_blocks, archive_period_ms, ..Sizes::TINY };
-    // Under a short horizon, only the impressions' own marks prevent a second charge.
-    let params = pick(rng, &[&[][..], &[("horizon", "1s")]]);
+    // An explicit grace must lose no more. Under a short horizon, only the impressions' own marks prevent a second charge.
+    let params = pick(rng, &[&[][..], &[("horizon", "1s")], &[("grace", "1h")]]);
     let mut market = Market::new(seed, params, sizes, pick(rng, &[20, 200]));
     let ids = pick(rng, &[10, 100]);
     while market.now < START + 30 * STEP_MS {

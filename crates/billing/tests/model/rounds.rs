@@ -1,7 +1,8 @@
 //! Stalls, resends, wrong clocks and short room, checked row for row against a model that knows only sets.
 //!
 //! Traffic comes in rounds. A round is shorter than the grace, so all of its events meet, in whatever order and
-//! partitions they come. Between two rounds every hold ends. What is left is what the job remembers.
+//! partitions they come. Between two rounds every hold ends. What is left is what the job remembers,
+//! and under an explicit grace the impressions that it keeps beyond that.
 //! Under `grace=auto` a round takes 18 hours of age, so most of its events meet in the archive.
 
 use std::collections::BTreeMap;
@@ -57,7 +58,17 @@ struct Ad {
     /// Whether its producer's clock is fast. It is then held for longer than a round.
     is_ahead: bool,
     was_shown: bool,
+    /// The last round in which it was shown to a job that may keep it beyond an explicit grace.
+    kept_from: Option<usize>,
+    /// Whether the job has taken it then, and has had no shortage since.
+    is_safe: bool,
     is_charged: bool,
+}
+
+impl Ad {
+    fn new(ts: i64, is_ahead: bool) -> Self {
+        Self { ts, is_ahead, was_shown: false, kept_from: None, is_safe: false, is_charged: false }
+    }
 }
 
 /// How many copies of each of an ad's events one round has.
@@ -80,19 +91,36 @@ struct Model {
     is_old_version: bool,
     /// Whether a click may come when its impression is archived.
     has_archive: bool,
+    round: usize,
+    /// For how many rounds the job keeps an impression beyond its explicit grace, if it has one.
+    kept_rounds: Option<usize>,
+    lacks_room: bool,
 }
 
 impl Model {
+    /// Whether the job still has the impression from an earlier round, if that is certain either way.
+    fn is_kept(&self, ad: Ad) -> Option<bool> {
+        match ad.kept_from.map(|it| self.round - it).zip(self.kept_rounds) {
+            Some((rounds, most)) if rounds < most => {
+                (ad.is_safe && !self.lacks_room).then_some(true)
+            }
+            Some((rounds, most)) if rounds == most => None,
+            _ => Some(false),
+        }
+    }
+
     /// Whether the rules leave it open if these events are charged.
     fn is_open(&self, ad: Ad, copies: Copies) -> bool {
         let may_be_held = ad.was_shown && (ad.is_ahead || ad.ts <= self.floor);
         let is_whole = copies.impressions > 0;
         ad.is_ahead && (!is_whole || copies.late_clicks > 0)
+            || !is_whole && self.is_kept(ad).is_none()
             || !ad.is_charged && if is_whole { ad.ts <= self.floor } else { may_be_held }
     }
 
     /// How the rows of the ad's clicks begin, and then those of its late clicks.
     fn take(&mut self, id: usize, copies: Copies) -> Vec<&'static str> {
+        let is_kept = self.is_kept(self.ads[id]) == Some(true);
         let (ad, mut rows) = (&mut self.ads[id], Vec::new());
         let unmatched = |row| if self.is_old_version { "unbilled no_impression" } else { row };
         let (row, late_row) = match copies.impressions {
@@ -109,19 +137,29 @@ impl Model {
                 };
                 ("unbilled duplicate", late_row)
             }
+            0 if is_kept => {
+                if copies.clicks > 0 && !std::mem::replace(&mut ad.is_charged, true) {
+                    rows.push("charged");
+                }
+                ("unbilled duplicate", "unbilled no_impression")
+            }
             0 if ad.was_shown => ("unbilled no_impression expired", "unbilled no_impression"),
             0 if ad.ts - ATTRIBUTION_MS > self.latest_shown => {
                 [unmatched("unbilled no_impression not_seen"); 2].into()
             }
             0 => ["unbilled no_impression"; 2].into(),
         };
-        ad.was_shown |= copies.impressions > 0;
+        if copies.impressions > 0 {
+            (ad.was_shown, ad.kept_from) = (true, self.kept_rounds.map(|_| self.round));
+            ad.is_safe = !self.is_old_version && ad.ts > self.floor;
+        }
         rows.resize(copies.clicks, row);
         rows.extend(vec![late_row; copies.late_clicks]);
         rows
     }
 
     fn end_round(&mut self, logged: i64) {
+        self.ads.iter_mut().for_each(|it| it.is_safe &= !self.lacks_room);
         let shown = self.ads.iter().filter(|it| it.was_shown);
         self.latest_shown = shown.map(|it| it.ts).max().unwrap_or(0);
         if self.is_old_version {
@@ -144,7 +182,7 @@ fn plan_round(
         let is_ahead = rng.random_ratio(1, 20);
         let stall = pick(rng, &[1_000, 1_000, 3 * MINUTE_MS, 40 * MINUTE_MS]);
         let ts = if is_ahead { logged + 10 * MINUTE_MS } else { now - rng.random_range(0..stall) };
-        model.ads.push(Ad { ts, is_ahead, was_shown: false, is_charged: false });
+        model.ads.push(Ad::new(ts, is_ahead));
     }
     let resent_percent = pick(rng, &[0, 10, 100]);
     for id in 0..model.ads.len() {
@@ -257,7 +295,7 @@ fn resend_all_to_full_disks(
     (pace, mut logged): (Pace, i64),
 ) {
     cluster.drained().upgrade_with(BILLING, &[("when-full", "shorten")]).unwrap();
-    let new = Ad { ts: logged, is_ahead: false, was_shown: false, is_charged: false };
+    let new = Ad::new(logged, false);
     model.ads.extend([new; 50]);
     for _ in 0..2 {
         let pairs = model.ads.iter().enumerate().flat_map(|(id, ad)| {
@@ -307,6 +345,10 @@ fn play(seed: u64, pace: Pace) {
         if shortage.is_some() {
             model.floor = model.floor.max(log_times[round - 1]);
         }
+        let kept_rounds = if has_short_horizon { SHORT_HORIZON_ROUNDS } else { ROUNDS };
+        let keeps = pace == QUICK && round >= upgrade_round.unwrap_or(0);
+        (model.round, model.kept_rounds) = (round, keeps.then_some(kept_rounds));
+        model.lacks_room = shortage.is_some();
         model.has_archive = pace == SLOW && round > upgrade_round.unwrap_or(0);
         let (events, due) = plan_round(&mut model, rng, [now, logged]);
         let (first, rest) = events.split_at(events.len() / 2);

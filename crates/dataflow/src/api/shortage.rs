@@ -11,6 +11,8 @@ use crate::watermark::millis;
 const PARTS: Time = 16;
 /// While producers are refused, what was never promised goes in fewer parts.
 const URGENT_PARTS: Time = 2;
+/// Of what was never promised, one notice drops at least this much, which is more than is added until the next.
+const LEAST_UNPROMISED_MS: Time = 10_000;
 
 /// A notice that the log's disks are short of room. See [`Process::on_shortage`](super::Process::on_shortage).
 ///
@@ -59,7 +61,8 @@ impl Shortage {
     ) -> bool {
         let oldest = state.iter_mut().filter_map(|it| it.oldest_birth(scope)).min();
         let Some(oldest) = oldest.filter(|&it| it < limit) else { return false };
-        let birth = limit.min(oldest + now.saturating_sub(oldest) / parts + 1);
+        let least = if scope == ShedScope::Passed { LEAST_UNPROMISED_MS } else { 0 };
+        let birth = limit.min(oldest + (now.saturating_sub(oldest) / parts).max(least) + 1);
         state.iter_mut().for_each(|it| it.shed_before(birth, scope));
         self.has_shed = true;
         true

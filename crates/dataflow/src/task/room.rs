@@ -33,6 +33,9 @@ struct Holding {
     bytes: u64,
     archived_bytes: u64,
     oldest_archived: Time,
+    /// What they hold beyond their grace, in their indexes and archives. The other figures leave that out, but for `bytes`.
+    spare_indexed_bytes: u64,
+    spare_archived_bytes: u64,
 }
 
 impl Holding {
@@ -45,10 +48,16 @@ impl Holding {
             };
             let age_of = |birth: Time| lane.age.settled.min(lane.age.logged) - birth.max(0);
             let held = age_of(arena.cutoff().born).min(arena.least_age());
-            sum.least_age = sum.least_age.max(arena.least_age());
+            sum.least_age = sum.least_age.max(arena.age_for_grace());
             sum.held = Some(sum.held.map_or(held, |it| it.min(held)));
-            sum.oldest = sum.oldest.max(arena.first_birth().map_or(0, age_of));
             sum.bytes += arena.live_bytes();
+            if let Some((bytes, first_birth)) = arena.beyond_grace() {
+                sum.oldest = sum.oldest.max(first_birth.map_or(0, age_of));
+                sum.spare_indexed_bytes += bytes;
+                sum.spare_archived_bytes += arena.archived_bytes();
+                continue;
+            }
+            sum.oldest = sum.oldest.max(arena.first_birth().map_or(0, age_of));
             sum.archived_bytes += arena.archived_bytes();
             sum.oldest_archived =
                 sum.oldest_archived.max(arena.first_archived_birth().map_or(0, age_of));
@@ -64,7 +73,8 @@ pub(super) fn reach(lanes: &[OperatorChain], log: &Changelog, place: u64) -> Opt
     let remembered = Holding::of(lanes, log, |lane| &lane.graph.horizon);
     let indexed_bytes = log.live_bytes() - remembered.bytes;
     let unpromised_ms = graph.grace.get() - graph.promised_grace.get();
-    let (mut promised_bytes, mut spare_archives) = (indexed_bytes, remembered.archived_bytes);
+    let mut promised_bytes = indexed_bytes.saturating_sub(promised.spare_indexed_bytes);
+    let mut spare_archives = remembered.archived_bytes + promised.spare_archived_bytes;
     if unpromised_ms > 0 {
         spare_archives += promised.archived_bytes;
     } else {
@@ -76,11 +86,12 @@ pub(super) fn reach(lanes: &[OperatorChain], log: &Changelog, place: u64) -> Opt
     Some(Reach {
         promised_ms: ms(promised.least_age - unpromised_ms),
         grace_ms: ms(graph.promised_grace.get()),
-        held_ms: ms(promised.held.filter(|_| graph.cluster_format.has(22))?),
+        held_ms: ms(promised.held?),
         remembered_ms: remembered.held.map(ms),
         oldest_ms: ms(promised.oldest),
         promised_bytes,
         spare_bytes: remembered.bytes.max(capacity_bytes.saturating_sub(indexed_bytes))
+            + promised.spare_indexed_bytes
             + spare_archives,
         can_set_grace: graph.adjustable.iter().any(|it| it == "grace"),
         can_set_when_full: graph.adjustable.iter().any(|it| it == "when-full"),

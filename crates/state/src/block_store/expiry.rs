@@ -107,6 +107,11 @@ impl BlockStore {
         self.clocks.least_age()
     }
 
+    /// The part of that which follows from the grace.
+    pub fn age_for_grace(&self) -> Time {
+        self.clocks.age_for_grace()
+    }
+
     /// Whether the cutoff has passed births that are too young, as it has for a while after the grace
     /// is lengthened. Only their expiries then hold those entries.
     #[inline]

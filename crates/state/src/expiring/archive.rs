@@ -32,6 +32,12 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self
     }
 
+    /// Has no more entries go to its archive while `is_put_off`, since the process has yet to go through them.
+    #[inline]
+    pub fn put_off_archiving(&mut self, is_put_off: bool) {
+        self.arena.borrow_mut().put_off_archiving(is_put_off);
+    }
+
     /// No entry that is in its archive expires after this. That is `Time::MIN` if there is none.
     #[inline]
     pub fn latest_archived(&self) -> Time {

@@ -16,6 +16,8 @@ use crate::encoding::Time;
 
 /// An entry stays in the index for at least this part of a period, so that events that are a little late wait for no page.
 const LEAST_AGE_SHARE: Time = 4;
+/// A store that is kept beyond a short grace makes its segments up to this many times as often.
+const MOST_HASTE: Time = 8;
 /// So many pages may be on their way to the log.
 const MAX_UNSAVED_PAGES: usize = 4;
 /// If a block is only in the changelog, so many are asked for together.
@@ -55,6 +57,7 @@ pub(super) struct Writing {
     attempts: u64,
     /// The age at which the next attempt begins, once that is known.
     due_age: Option<Time>,
+    is_put_off: bool,
 }
 
 impl Writing {
@@ -63,7 +66,36 @@ impl Writing {
     }
 }
 
+/// Few entries of the block expire later.
+fn usual_expiry(Block { summary, .. }: &Block) -> Time {
+    summary.review.min(summary.last_expiry)
+}
+
 impl BlockStore {
+    /// If it holds entries beyond its grace: the bytes of its first blocks that it holds only for that, and about when the
+    /// oldest of the other entries was logged.
+    pub fn beyond_grace(&self) -> Option<(u64, Option<Time>)> {
+        let is_beyond = |it: &Block| {
+            self.is_old_at(it.summary.last_born, self.clocks.age)
+                && usual_expiry(it) < self.archiving_end()
+        };
+        let (mut blocks, mut bytes) = (self.ring.iter().map(|it| it.1).peekable(), 0);
+        (self.least_age() > self.age_for_grace()).then(|| {
+            while let Some(block) = blocks.next_if(|it| is_beyond(it)) {
+                bytes += u64::from(block.live_bytes);
+            }
+            (bytes, blocks.next().map(|it| it.summary.last_born))
+        })
+    }
+
+    /// How often it makes a segment. An index should not grow to many times its size for what is kept beyond the grace.
+    fn archive_period_ms(&self) -> Time {
+        let usual = self.sizes().archive_period_ms;
+        self.clocks
+            .long_hold
+            .map_or(usual, |_| self.age_for_grace().clamp(usual / MOST_HASTE, usual))
+    }
+
     fn age_for_archive(&self, archive: &Archive) -> Time {
         archive.indexed_for.saturating_add(self.clocks.lifetime)
     }
@@ -88,7 +120,7 @@ impl BlockStore {
 
     /// The age from which its entries may be archived, unless they would be gone soon after that anyway.
     fn archiving_age(&self, archive: &Archive) -> Option<Time> {
-        let period_ms = self.sizes().archive_period_ms;
+        let period_ms = self.archive_period_ms();
         let age = self.age_for_archive(archive).max(period_ms / LEAST_AGE_SHARE);
         let is_worth_it = self.least_age() / 2 >= age.max(period_ms);
         (is_worth_it && archive.tag.is_some() && !archive.keeps_all_pages).then_some(age)
@@ -97,13 +129,14 @@ impl BlockStore {
     /// For about how long it has an entry in its index.
     pub(in super::super) fn indexed_age(&self) -> Time {
         let age = self.archive.as_ref().and_then(|it| self.archiving_age(it));
-        age.map_or(self.least_age(), |it| it + self.sizes().archive_period_ms)
+        age.map_or(self.least_age(), |it| it + self.archive_period_ms())
     }
 
-    /// Whether its entries leave the index so soon that to move them to the cache first would be wasted.
+    /// Whether its entries leave the index so soon that to move them to the cache first would be wasted. That is not so
+    /// if they wait for the watermark.
     pub(in super::super) fn is_archived_soon(&self) -> bool {
         let age = self.archive.as_ref().and_then(|it| self.archiving_age(it));
-        age.is_some_and(|it| it < self.sizes().archive_period_ms)
+        age.is_some_and(|it| it < self.archive_period_ms()) && self.clocks.long_hold.is_none()
     }
 
     /// Notes that a key was removed, so that its older entries are not archived.
@@ -138,6 +171,11 @@ impl BlockStore {
         }
     }
 
+    /// Has it begin no segment, or do so again.
+    pub(crate) fn put_off_archiving(&mut self, is_put_off: bool) {
+        self.archive.iter_mut().for_each(|it| it.writing.is_put_off = is_put_off);
+    }
+
     /// Whether it is in the middle of making a segment.
     pub fn is_archiving(&self) -> bool {
         self.archive.iter().any(|it| it.writing.attempt.is_some())
@@ -166,7 +204,7 @@ impl BlockStore {
     fn blocks_due(&self, archive: &mut Archive, tag: Tag) -> Option<usize> {
         let (age, archiving_age) = (self.clocks.age, self.archiving_age(archive)?);
         // Tasks differ in their periods, so that they do not all write their segments at the same time.
-        let full_ms = self.sizes().archive_period_ms;
+        let full_ms = self.archive_period_ms();
         let period_ms = full_ms - full_ms * Time::from(tag.index() % 31) / 128;
         let due_age = archive.writing.due_age.take();
         let first_born = self.ring.get(self.ring.live().start)?.summary.last_born;
@@ -190,8 +228,8 @@ impl BlockStore {
     /// Such entries are written again, which a silent partition must not cause for all.
     fn count_mostly_passed<'a>(&self, blocks: impl Iterator<Item = &'a Block>) -> usize {
         let (end, mut passed, mut count) = (self.archiving_end(), 0, 0);
-        for (Block { summary, .. }, length) in blocks.zip(1..) {
-            if end == Time::MAX || summary.review.min(summary.last_expiry) < end {
+        for (block, length) in blocks.zip(1..) {
+            if end == Time::MAX || usual_expiry(block) < end {
                 passed += 1;
                 count = if 2 * passed >= length { length } else { count };
             }
@@ -200,9 +238,10 @@ impl BlockStore {
     }
 
     fn begin_attempt(&mut self, archive: &mut Archive) -> Option<Attempt> {
-        let (live, tag, full_ms) = (self.ring.live(), archive.tag?, self.sizes().archive_period_ms);
-        let old = self.ring.iter().take(self.blocks_due(archive, tag)?).map(|it| &it.1.summary);
-        let mut expiries = Vec::from_iter(old.map(|it| it.review.min(it.last_expiry)));
+        let tag = archive.tag.filter(|_| !archive.writing.is_put_off)?;
+        let (live, full_ms) = (self.ring.live(), self.archive_period_ms());
+        let old = self.ring.iter().take(self.blocks_due(archive, tag)?);
+        let mut expiries = Vec::from_iter(old.map(|it| usual_expiry(it.1)));
         let blocks = live.start..live.start + expiries.len() as u64;
         let usual = *expiries.select_nth_unstable((blocks.end - blocks.start) as usize / 2).1;
         if blocks.end == live.end {
