@@ -88,6 +88,7 @@ pub(super) struct Peer {
     /// Its wall clock when our [running time](Context::running_time) was zero.
     pub epoch_ns: u64,
     pub space: DiskSpace,
+    pub has_room: bool,
     pub vitals: HealthReport,
     /// How many segments we have had to send to it again, and have not told it of.
     pub untold_losses: u8,
@@ -273,6 +274,12 @@ impl Context {
         self.peers.get(&peer).map_or(DiskSpace::Plenty, |peer| peer.space)
     }
 
+    /// Whether a peer has lately said that its disk is not even nearly full.
+    pub fn has_room(&self, peer: NodeId) -> bool {
+        self.silence_ticks(peer) <= GONE_TICKS
+            && self.peers.get(&peer).is_some_and(|it| it.has_room)
+    }
+
     pub fn send(&mut self, to: NodeId, route: Route, shard: ShardId, letter: PeerMessage) {
         self.send_contents(to, route, Contents::Letter(shard, letter));
     }
@@ -290,6 +297,7 @@ impl Context {
         let envelope = Envelope {
             wall_ns,
             space,
+            has_room: self.topology.format() >= 23 && !self.store.is_running_out(),
             vitals,
             losses,
             lag_ms: self.health.round_trips.told(to),

@@ -37,8 +37,17 @@ impl Node {
             told_topology_tick = Some(cx.ticks);
             cx.send_contents(from, Route::Bulk, Contents::Topology(cx.topology.clone()));
         }
-        let (space, vitals, heard_tick) = (envelope.space, envelope.vitals, cx.ticks);
-        let peer = Peer { epoch_ns, space, vitals, untold_losses, heard_tick, told_topology_tick };
+        let Envelope { space, has_room, vitals, .. } = envelope;
+        let heard_tick = cx.ticks;
+        let peer = Peer {
+            epoch_ns,
+            space,
+            has_room,
+            vitals,
+            untold_losses,
+            heard_tick,
+            told_topology_tick,
+        };
         cx.peers.insert(from, peer);
         if cx.topology.format() >= 22 {
             let lag_ms = (cx.now.wall_ns as i64).wrapping_sub(envelope.wall_ns as i64) / 1_000_000;

@@ -15,6 +15,9 @@ use crate::health::HealthReport;
 pub struct Envelope {
     pub(crate) wall_ns: u64,
     pub(crate) space: DiskSpace,
+    /// Whether its disk is not even nearly full.
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    pub(crate) has_room: bool,
     pub(crate) vitals: HealthReport,
     /// How many segments the sender has had to send to the receiver again since it last said.
     pub(crate) losses: u8,

@@ -37,6 +37,24 @@ fn a_tick_tells_of_full_disks_and_is_still_taken() {
 }
 
 #[test]
+fn a_tick_tells_of_nearly_full_disks_only_if_commits_need_them() {
+    for is_alone in [true, false] {
+        let mut stage = Stage::group(3);
+        tick(&mut stage, 1);
+        let (leader, user) = (stage.leader(HOME).unwrap(), stage.user());
+        let small = stage.nodes().filter(|&node| node == leader || !is_alone);
+        small.for_each(|node| stage.disk(node).set_capacity(400 << 10));
+        let mut has_told = false;
+        for time_ms in 2..400 {
+            let record = stage.client(user).publish_as(true, &[((ORDERS, 1, 1000), None)])[0];
+            stage.outcome(record);
+            has_told |= tick(&mut stage, time_ms).fullness.is_some();
+        }
+        assert_eq!(has_told, !is_alone);
+    }
+}
+
+#[test]
 fn neither_an_outage_nor_a_jump_of_the_clocks_counts_and_a_tick_tells_of_clocks_in_doubt() {
     let mut stage = Stage::group(3);
     let before = tick(&mut stage, 7);

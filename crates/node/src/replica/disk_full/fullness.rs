@@ -2,24 +2,29 @@
 
 use tagline_log::shard::ShardState;
 use tagline_log::{Answer, Fullness, Tag};
-use tagline_store::{DiskSpace, Store};
+use tagline_store::DiskSpace;
+
+use crate::context::Context;
 
 /// Adds to the answer to a tick of this `space`. `group` is the room of the replicas that commits need.
 ///
-/// While the store is freeing room, it is too early to say whether more must be given up.
+/// What a job gives up is gone for good. So there is no shortage while the other voters can do without this node, which
+/// hands the lead to them when it is full. While the store is freeing room, it is too early to say whether more must be given up.
 pub(crate) fn report(
     answer: &mut Answer,
     space: u32,
     group: DiskSpace,
     state: &ShardState,
-    store: &Store,
+    cx: &Context,
 ) {
     let Answer::Ticked(ticked) = answer else { return };
     if state.format < 22 {
         return;
     }
     ticked.read_through = state.tags.furthest_hold(Tag::ticks(space));
+    let store = &cx.store;
     ticked.fullness = match group {
+        _ if state.members.is_quorum(|node| node != cx.me && cx.has_room(node)) => None,
         _ if store.is_running_out() && store.is_freeing_room() => None,
         DiskSpace::Plenty => store.is_running_out().then_some(Fullness::NearlyFull),
         _ => Some(Fullness::Full),

@@ -310,7 +310,7 @@ impl Proposer {
         self.clock_reader.handle_applied(self.shard, &state.clock);
         for ((asker, left_out, space), mut outcome) in done.askers.into_iter().zip(outcomes) {
             if let (Ok(answer), Some(space)) = (&mut outcome, space) {
-                fullness::report(answer, space, self.group_space, state, &cx.store);
+                fullness::report(answer, space, self.group_space, state, cx);
             }
             let is_paused = space.is_some_and(|it| cx.paused_ages.has(it, cx.ticks));
             let outcome = outcome
