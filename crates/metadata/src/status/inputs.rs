@@ -71,10 +71,12 @@ impl TaskStatus {
 
 fn rejects(input: &InputReport) -> Option<String> {
     let InputReport { stream, events, rejects, returned_rejects, .. } = input;
-    let good = events.saturating_sub(*returned_rejects);
-    let (last, all) = (recent(rejects)?, good.saturating_add(rejects.count));
+    let (last, all) = (recent(rejects)?, events.saturating_add(rejects.count));
     if rejects.last.as_ref()?.partition == Incident::NO_PARTITION {
         return Some(format!("has rejected {} of its rows. {last}", rejects.count));
+    } else if *returned_rejects > 0 {
+        // One task counts these and others count the events, each from its own start.
+        return Some(format!("has rejected {} of the records of {stream}. {last}", rejects.count));
     }
     Some(format!("has rejected {} of {all} records of {stream}. {last}", rejects.count))
 }

@@ -65,7 +65,7 @@ async fn billing_with_adjustments_is_replaced_after_a_move_and_keeps_its_state_f
     assert!(run("stream read rejects --follow --limit 1").contains("below zero"));
     eventually("status counts the refund once", async || {
         let status = cluster.cli().run(&["status"]).unwrap_or_else(|it| format!("{it:#}"));
-        status.contains("has rejected 1 of 1 records of refunds").then_some(())
+        status.contains("has rejected 1 of the records of refunds").then_some(())
     })
     .await;
 }
