@@ -8,4 +8,6 @@
 
 **Fix.** librdkafka's abort succeeds if nothing is open. That library never aborts a transaction whose commit has an unknown outcome. Others may, and must not be told that a committed transaction was aborted, so they still get the error.
 
-**Tests.** The case, and `an_abort_of_librdkafka_succeeds_if_its_transaction_never_opened`.
+**A second way.** The case then still failed in 2 of 16 runs. If a batch loses its connection during an abort, librdkafka queues it again and never sends it, so the abort waits until the batch and the transaction have both timed out. That abort got `PRODUCER_FENCED`, as in Kafka. It now succeeds, since the transaction is aborted and no other producer has the id, and librdkafka goes on under a new epoch. The wait is the library's own.
+
+**Tests.** The case, `an_abort_of_librdkafka_succeeds_if_its_transaction_never_opened` and `a_transaction_that_has_timed_out_can_be_aborted_unless_its_producer_has_been_replaced`.

@@ -87,7 +87,8 @@ impl Holder<'_> {
             Some((_, Phase::Aborting | Phase::Aborted)) | None => false,
         };
         match (is_committed == commits, self.is_current(state)) {
-            (true, is_current) if commits || is_current => Ok(()),
+            // One whose transaction has timed out may still abort it, and then renew its epoch.
+            (true, _) if commits || state.holder == self.producer => Ok(()),
             (_, true) => Err(InvalidTxnState),
             (_, false) => Err(ProducerFenced),
         }
@@ -344,6 +345,15 @@ mod tests {
             verdicts(committed, Producer { source: 2, epoch: 4 }, Standing::Current),
             [fenced; 2]
         );
-        assert_eq!(verdicts(Some(Phase::Aborted), PRODUCER, Standing::Lapsed), [fenced; 2]);
+    }
+
+    #[test]
+    fn a_transaction_that_has_timed_out_can_be_aborted_unless_its_producer_has_been_replaced() {
+        let (aborted, fenced) = (Some(Phase::Aborted), Some(ProducerFenced));
+        assert_eq!(verdicts(aborted, PRODUCER, Standing::Lapsed), [fenced, None]);
+        assert_eq!(
+            verdicts(aborted, Producer { epoch: 4, ..PRODUCER }, Standing::Current),
+            [fenced; 2]
+        );
     }
 }
