@@ -19,4 +19,4 @@ That left the mixture itself, and a pair whose offsets happened to join was serv
 
 **Tests.** `a_deposed_leader_that_survives_in_the_middle_of_a_copy_does_not_mix_two_histories` in `crates/sim/tests/simulator/salvage.rs`, with and without a restart. The seed above stays in `.ci/suites/simulator`.
 
-**Cost.** Such a replica writes its state once more. If its disk is still syncing when the snapshot comes, it waits half a second for the next offer.
+**Cost.** Such a replica writes its state once more.

@@ -65,8 +65,12 @@ impl Node {
             Contents::Receipt | Contents::Sightings(_) | Contents::Recoveries(_) => {}
             Contents::Probe { echoes } => cx.echo_probe(from, echoes),
             Contents::Letter(shard, letter) => {
-                if self.replicas.get(&shard).is_some_and(|it| it.is_shown_rewound(from, &letter)) {
-                    tracing::error!(peer = %from, "this process has gone back in time, as if restored with its memory; polling again");
+                if self
+                    .replicas
+                    .get(&shard)
+                    .is_some_and(|it| it.is_shown_rewound(from, &letter, cx))
+                {
+                    tracing::error!(peer = %from, "this process has gone back in time, or stood still, as if its machine was restored with its memory; polling again");
                     self.replicas.values_mut().for_each(|replica| replica.handle_rewind(cx));
                     // It may also have forgotten its part in a shard that was made since.
                     self.first_unmade_shard = None;

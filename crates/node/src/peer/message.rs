@@ -27,6 +27,9 @@ pub(crate) struct PeerMessage {
     /// These two show a process that has [gone back in time](crate::replica::links::vm_rollback).
     pub count: u64,
     pub echo: u64,
+    /// So does this, which is the sender's [running time](crate::context::Context::running_time).
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    pub running_ms: Option<u64>,
     pub message: Message,
 }
 

@@ -192,8 +192,8 @@ impl Replica {
         self.fetcher.handle_readable(tag, after, through);
     }
 
-    pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage) -> bool {
-        self.links.is_shown_rewound(from, letter)
+    pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage, cx: &Context) -> bool {
+        self.links.is_shown_rewound(from, letter, cx)
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {

@@ -71,6 +71,13 @@ impl World {
         self.resume_jobs(node);
     }
 
+    /// The same, and its monotonic clock goes on from where it was then, as most hypervisors have it.
+    pub fn restore_with_memory_and_clock(&mut self, node: NodeId, earlier: Self) {
+        let undone = self.now - earlier.now;
+        self.restore_with_memory(node, earlier);
+        self.process(node).expect("it ran when it was saved").started += undone;
+    }
+
     /// Notes it if the process that has just started on `machine` is its node's second.
     pub(super) fn note_twins(&mut self, machine: NodeId) {
         let machines = both_machines(machine);

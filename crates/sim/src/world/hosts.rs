@@ -58,7 +58,7 @@ pub(super) struct Process {
     /// Whether another process has run as its node at the same time.
     pub has_had_twin: bool,
     pub node: Node,
-    started: Duration,
+    pub started: Duration,
     /// By how much its monotonic clock has jumped since.
     jumped: Duration,
     /// The monotonic time at which it last asked for a flush.

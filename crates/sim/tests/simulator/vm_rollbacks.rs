@@ -99,7 +99,47 @@ fn a_restored_leader_does_not_pass_new_entries_off_as_those_that_it_has_forgotte
     stage.finish();
 }
 
-/// To the two that are left, this is just as if the restored node had only been paused.
+#[test]
+fn a_machine_whose_clock_was_restored_too_is_told_so_by_a_peer_that_has_heard_nothing_since() {
+    let (mut stage, writer, snapshot) = run_and_snapshot(|it| it.isolate(THIRD));
+    let saved = stage.save(writer, ORDERS);
+    stage.stop(LEADER, Stop::PowerCut);
+    stage.run_for(ms(5000));
+    stage.restore_with_memory_and_clock(FOLLOWER, snapshot.into_world());
+    assert!(!goes_on_without(&mut stage, saved), "an acknowledged record is lost");
+    stage.start(LEADER).unwrap();
+    stage.finish();
+}
+
+/// A snapshot that is restored before the machine has done anything more is just a suspension.
+#[test]
+fn a_leader_whose_machine_stood_still_with_entries_in_flight_is_not_copied_anew() {
+    let begin = || {
+        let mut stage = Stage::group(3);
+        let writer = stage.writer(HOME);
+        save_for_a_second(&mut stage, writer);
+        stage.slow_link(LEADER, ms(50));
+        stage.append(writer, ORDERS);
+        stage.run_for(ms(70));
+        (stage, writer)
+    };
+    let ((mut stage, writer), (snapshot, _)) = (begin(), begin());
+    stage.pause(LEADER);
+    stage.slow_link(LEADER, ms(0));
+    stage.isolate(LEADER);
+    stage.run_for(ms(5000));
+    stage.restore_with_memory_and_clock(LEADER, snapshot.into_world());
+    stage.resume(LEADER);
+    stage.heal();
+    save_for_a_second(&mut stage, writer);
+    stage.run_for(ms(2000));
+    assert_eq!(stage.coverage().count("gone back in time"), 1);
+    assert_eq!(stage.coverage().count("discarding entries"), 1);
+    stage.finish();
+}
+
+/// The hypervisor has moved the monotonic clock on. To the two that are left, this is just as if the restored node had
+/// only been paused.
 #[test]
 #[should_panic(expected = "a record that the restored node had acknowledged is lost")]
 fn known_issue_a_restored_machine_is_not_noticed_if_all_who_heard_it_since_are_gone() {

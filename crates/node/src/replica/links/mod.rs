@@ -1,5 +1,6 @@
 //! Which incarnation of a replica talks to which of each peer. Every message to a peer leaves through here.
 
+mod peer_pace;
 pub(crate) mod vm_rollback;
 
 use std::collections::BTreeMap;
@@ -62,7 +63,7 @@ impl PeerLinks {
     }
 
     pub fn post(&self, to: NodeId, mut letter: PeerMessage, cx: &mut Context) {
-        self.fill_counts(to, &mut letter);
+        self.fill_counts(to, &mut letter, cx);
         cx.send(to, letter.message.route(), self.shard, letter);
     }
 
@@ -72,6 +73,7 @@ impl PeerLinks {
             to: self.incarnation_of(to),
             count: 0,
             echo: 0,
+            running_ms: None,
             message,
         }
     }

@@ -5,12 +5,16 @@
 //! receiver. A replica raises its count for a peer only after that peer has echoed it. So a restored
 //! replica cannot catch up with the counts that it has forgotten, however long it runs. The peer
 //! ignores its messages, and the first echo tells it what has happened.
+//!
+//! From format 23, a peer that has heard nothing of that time [can tell it too](super::peer_pace).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rand::RngExt;
 use tagline_log::{Halt, NodeId, Route};
 
+use super::peer_pace::PeerPace;
 use crate::context::Context;
 use crate::peer::message::{Incarnation, Message, PeerMessage};
 use crate::replica::Replica;
@@ -29,6 +33,9 @@ struct Count {
     /// What this replica sends. It never falls, not even when a new incarnation begins.
     own: u64,
     rose_at_tick: u64,
+    /// The same moment, by the monotonic clock.
+    rose_at: Duration,
+    pace: PeerPace,
     /// The highest that has come from each incarnation of the peer, with the last one heard at the back.
     heard: VecDeque<(Incarnation, u64)>,
 }
@@ -52,7 +59,10 @@ impl Count {
 
 impl PeerLinks {
     /// Puts the counts in a message that is about to leave.
-    pub(crate) fn fill_counts(&self, to: NodeId, letter: &mut PeerMessage) {
+    pub(crate) fn fill_counts(&self, to: NodeId, letter: &mut PeerMessage, cx: &Context) {
+        if cx.topology.format() >= 23 {
+            letter.running_ms = Some(cx.running_time().as_millis() as u64);
+        }
         let Some(Count { own, heard, .. }) = self.counts.0.get(&to) else {
             return;
         };
@@ -70,8 +80,11 @@ impl PeerLinks {
     ) -> bool {
         let count = self.counts.0.entry(from).or_default();
         let is_echoed = letter.to == Some(self.incarnation) && letter.echo == count.own;
+        if let Some(running_ms) = letter.running_ms.filter(|_| is_echoed) {
+            count.pace.note_answer(letter.from, running_ms, count.rose_at);
+        }
         if is_echoed && cx.ticks >= count.rose_at_tick + RISE_TICKS {
-            (count.own, count.rose_at_tick) = (count.own + 1, cx.ticks);
+            (count.own, count.rose_at_tick, count.rose_at) = (count.own + 1, cx.ticks, cx.time());
         }
         let is_current = count.hear(letter);
         if !is_current {
@@ -80,22 +93,31 @@ impl PeerLinks {
         is_current
     }
 
-    /// Whether `message` echoes a count that this replica does not remember sending.
-    pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage) -> bool {
-        let own = self.counts.0.get(&from).map_or(0, |count| count.own);
-        letter.to == Some(self.incarnation) && letter.echo > own
+    /// Whether `letter` echoes a count that this replica does not remember sending, or comes from its future.
+    pub fn is_shown_rewound(&self, from: NodeId, letter: &PeerMessage, cx: &Context) -> bool {
+        let count = self.counts.0.get(&from);
+        let is_outrun = |(count, running_ms): (&Count, u64)| {
+            count.pace.is_outrun(letter.from, running_ms, cx.time())
+        };
+        letter.to == Some(self.incarnation) && letter.echo > count.map_or(0, |it| it.own)
+            || count.zip(letter.running_ms).is_some_and(is_outrun)
     }
 }
 
 impl Replica {
-    /// Returns like a replica on an old disk. A leader may also have written entries in place of those
-    /// that it has forgotten, with the same term and index. Raft would keep them, so it is copied anew.
+    /// Returns like a replica on an old disk. A leader may also have written entries in place of those that it has
+    /// forgotten, with the same term and index. Raft would keep them, so it drops all of its own that have not
+    /// committed. If it cannot tell those from its predecessors', it is copied anew.
     pub fn handle_rewind(&mut self, cx: &mut Context) {
+        self.links.counts.0.values_mut().for_each(|count| count.pace = PeerPace::default());
         let (end, committed) = (self.log.end(), self.log.committed());
         if self.log.peers(cx).is_empty() {
             return;
         } else if end.term == self.history.last_led_term() && end.index > committed {
-            self.halt(Halt::Diverged { index: committed + 1 }, cx);
+            let is_dropped = self.log.applied.term == end.term && self.drop_uncommitted(cx);
+            if !is_dropped {
+                self.halt(Halt::Diverged { index: committed + 1 }, cx);
+            }
         }
         // The random generator has gone back too.
         self.begin_incarnation(Incarnation(cx.rng.random::<u64>() ^ cx.wall_ns()), cx);
@@ -113,6 +135,7 @@ mod tests {
             to: None,
             count,
             echo: 0,
+            running_ms: None,
             message,
         };
         let mut count = Count::default();

@@ -39,6 +39,11 @@ impl Writes {
         self.unsynced.is_empty()
     }
 
+    /// Raft is about to be started anew, and must hear nothing of its predecessor's writes.
+    pub fn forget_rounds(&mut self) {
+        self.unsynced.void();
+    }
+
     pub fn unsynced_bytes(&self) -> usize {
         self.unsynced.bytes()
     }

@@ -46,6 +46,13 @@ impl SyncQueue {
         self.rounds.back().map_or(WriteSeq::default(), |last| last.mark)
     }
 
+    /// Leaves only the rounds' marks, for which later rounds must still wait.
+    pub(super) fn void(&mut self) {
+        for round in &mut self.rounds {
+            (round.number, round.messages) = (0, Vec::new());
+        }
+    }
+
     pub(super) fn push(&mut self, round: Unsynced) {
         self.bytes += round.bytes;
         self.rounds.push_back(round);

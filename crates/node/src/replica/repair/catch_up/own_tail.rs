@@ -50,15 +50,22 @@ impl Replica {
         if !is_dead || self.log.halted.is_some() {
             return true;
         }
+        self.drop_uncommitted(cx)
+    }
+
+    /// Stops leading, applies what has committed, and deletes all later entries. False if it cannot apply them yet.
+    pub(crate) fn drop_uncommitted(&mut self, cx: &mut Context) -> bool {
         self.log.step_down();
         while self.log.raft.has_ready() {
             self.handle_ready(cx);
         }
-        if !self.writes.is_synced() || self.log.applied.index + 1 != next {
+        self.follow_role(cx);
+        let log = &mut self.log;
+        if log.applied.index < log.committed() || log.halted.is_some() {
             return false;
         }
-        tracing::info!(shard = %self.log.shard, from = next, "discarding entries that can never commit");
-        let log = &mut self.log;
+        tracing::info!(shard = %log.shard, after = log.applied.index, "discarding entries that have not committed");
+        self.writes.forget_rounds();
         cx.store.reset(log.shard, log.checkpoint());
         log.raft = start_raft(log.applied, log.ballot.0, &log.state, Vec::new(), cx);
         true
