@@ -63,6 +63,10 @@ A voter on an old copy of its own disk looks like one that has only missed much.
 
 The cost is one more round of an election, if the leader of three dies during such a copy. With one wait for both, the copier won the election itself, and had to hand over again.
 
+Abstaining until the copy has ended was tried later, so that no disk would ever vote before it has its old records. Four of the 72 tests of copies failed, and it was not kept.
+With a wiped replica and a dead leader, a commit took 29.6 s where 2 s are allowed. And a shard that was recovered from a copying survivor never elected a leader, since that copy ends only once a leader has given up what is lost.
+The vote itself loses nothing: the poll makes it safe, and [a disk is superseded](bugs/missed-mounts-in-a-rolling-restart-lose-records.md) only beside a whole majority. A hole still takes the loss of every whole replica.
+
 ## Where the throttle starved a copy
 
 Two of some thousand seeds of `grace` and `growth` had not finished a backfill 30 s after their faults. On 48 machines, 20 of 96 replicas were still copying after 100 s of an idle cluster, at under 10 MB/s each.
