@@ -9,10 +9,10 @@
 So two replicas that had only the shard's state enrolled a third empty disk, and superseded the last that had the records. `Query::OnEveryReplica`, on whose word a moved partition's old copy is trimmed, also went by `matched`.
 
 **Fix.** `Copies` in `node/src/replica/repair/copies.rs` replaces those accounts, and enrolments, moves and that query all ask it. For each follower it keeps the highest index that was acknowledged in an answer which did not say "copying".
-A voter's disk is superseded only if a majority of the others has reached the commit index by that measure. Answers have had that flag since format 22, so the rule also holds during an upgrade.
+A voter's disk is superseded only if a majority of the others has reached the commit index by that measure. Answers have had that flag since format 22, so a leader of this build keeps the rule during an upgrade too.
 
-An empty disk that waits for its enrolment now says that it lacks a range, if it has heard of a leader. Otherwise damage on the other two could never be proved, they would never be whole, and it would wait for ever.
-A leader's majority includes a disk that once had each record, so missed mounts alone cannot complete such a proof.
+From format 23, an empty disk that waits for its enrolment says that it lacks a range, if the leader is not copying. Otherwise damage to the leader's only copy could never be proved, the other voter would never be whole, and the disk would wait for ever.
+At first any leader would do, which [called intact records lost](missed-mounts-in-an-upgrade-are-called-a-loss.md).
 
 **Options.** A whole leader is not enough: the second empty disk is then enrolled, and the two go on without the old records. Having followers say `Whole` all the time needs a new format and a timeout, and would count damage, which must not hold up an enrolment.
 

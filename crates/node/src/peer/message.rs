@@ -223,6 +223,9 @@ pub(crate) struct RejoinReply {
     /// The sender's own disk.
     pub disk: DiskId,
     pub disks: LoggedDisks,
+    /// Whether the sender leads, and has had all of the shard's records, so that only damage explains a gap in them.
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    pub leads_with_all_copied: bool,
 }
 
 /// Bounds all that a replica had voted for and acknowledged when it stopped.

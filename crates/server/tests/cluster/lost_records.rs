@@ -101,6 +101,34 @@ fn a_replica_that_came_back_empty_answers_that_it_lacks_the_record_too() {
     expect_everywhere(&mut trio, all_but_the_lost());
 }
 
+/// The third replica's copy stops at that record, and the second's disk is not enrolled before it has ended.
+#[test]
+fn an_empty_disk_that_waits_for_a_stalled_copy_answers_that_it_lacks_the_record_too() {
+    let mut trio = Trio::new();
+    for node in NODES {
+        let topology = trio.node(node).topology().clone();
+        trio.node(node).set_topology(Topology { raised_format: FORMAT, ..topology });
+    }
+    trio.publish("first");
+    trio.run(100);
+    trio.network = Box::new(|to, _| to != NODES[2]);
+    let padding = ".".repeat(600);
+    for record in 1..RECORDS {
+        trio.publish(&[&*padding, &middle_of(record).repeat(4), &padding].concat());
+        trio.run(5);
+    }
+    trio.run(2000);
+    trio.wipe(NODES[1]);
+    trio.damage(NODES[0], &middle_of(LOST).repeat(2));
+    trio.read_slices(NODES[0]);
+    trio.network = Box::new(|_, _| true);
+    trio.start_on_new_disk(NODES[1]);
+    trio.wait_for("the loss to be known", |it| it.leader().is_some() && !reported(it).is_empty());
+    assert!(!trio.replica(NODES[1]).is_enrolled);
+    trio.call(Command::AcceptLoss(reported(&trio)));
+    expect_everywhere(&mut trio, all_but_the_lost());
+}
+
 /// The loss of an index page puts a whole range in doubt, of which other tables may have most.
 #[test]
 fn records_that_some_replica_has_are_not_given_up_although_all_doubt_them() {

@@ -64,6 +64,16 @@ impl Trio {
     }
 
     pub fn try_to_start(&mut self, node: NodeId) -> Result<(), StartError> {
+        self.open(node, StoreConfig::tiny())
+    }
+
+    /// Starts a node that was wiped, under a disk id that its shard does not know.
+    pub fn start_on_new_disk(&mut self, node: NodeId) {
+        let disk_id = DiskId::drawn(self.last_id);
+        self.open(node, StoreConfig { disk_id, ..StoreConfig::tiny() }).unwrap();
+    }
+
+    fn open(&mut self, node: NodeId, store: StoreConfig) -> Result<(), StartError> {
         let (nodes, shards) =
             (NODES.map(|id| (id, String::new())), [(SHARD, Placement::new(NODES.into()))]);
         let topology = Some(Topology {
@@ -72,7 +82,7 @@ impl Trio {
             shards: shards.into(),
             ..Topology::default()
         });
-        let (store, tuning) = (StoreConfig::tiny(), self.tuning.clone());
+        let tuning = self.tuning.clone();
         let config = NodeConfig { identity: identity(node), topology, store, tuning };
         self.last_id += 1;
         let disk = Arc::new(self.disks[&node].clone());

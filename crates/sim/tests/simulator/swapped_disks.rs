@@ -12,7 +12,7 @@ use tagline_log::{NodeId, ReplicaStatus, Role};
 use tagline_sim::{Coverage, Shape, Stop, World, ms};
 use tagline_store::DiskSnapshot;
 
-use crate::backfills::fill;
+use crate::backfills::{BEGUN, fill};
 use crate::harness::{HOME, ORDERS, Stage};
 
 struct Site {
@@ -194,6 +194,33 @@ fn a_disk_keeps_its_vote_until_a_voter_that_lags_has_copied_the_old_records() {
     stage.wait_for("the enrolment", |it| it.coverage().count("enrolling a disk") > 0);
     assert_eq!(stage.replica(NodeId(3), HOME).unwrap().uncopied, 0);
     assert!(stage.now() > wiped_at + ms(500), "the copy was not slow");
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(0)));
+    stage.finish();
+}
+
+/// The third node has missed the records, and the second is rolled back to before them. So only the first has them.
+#[test]
+fn a_disk_that_is_not_enrolled_does_not_call_records_lost_that_its_peers_never_copied() {
+    let (mut stage, [first, second, third]) = (Stage::group(3), [1, 2, 3].map(NodeId));
+    let writer = stage.writer(HOME);
+    stage.run_for(ms(100));
+    let old = stage.disk(second).snapshot();
+    stage.isolate(third);
+    fill(&mut stage, writer, 1);
+    stage.nodes().for_each(|node| stage.slow_reads(node, ms(300)));
+    stage.heal();
+    stage.restart(second, |disk| disk.restore(&old));
+    stage.append(writer, ORDERS);
+    stage.wait_for("both to follow", |it| it.coverage().count(BEGUN) == 2);
+    stage.run_for(ms(200));
+    stage.kill(writer.user);
+
+    let real = stage.disk(first).snapshot();
+    stage.restart(first, |disk| disk.wipe());
+    stage.run_for(ms(15_000));
+    let leader = stage.replica(stage.leader(HOME).unwrap(), HOME).unwrap();
+    assert!(leader.damaged > 0 && leader.lost.is_empty(), "{leader:?}");
+    stage.restart(first, |disk| disk.restore(&real));
     stage.nodes().for_each(|node| stage.slow_reads(node, ms(0)));
     stage.finish();
 }

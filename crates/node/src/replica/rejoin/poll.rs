@@ -342,6 +342,7 @@ mod tests {
                 upcoming_voters,
                 disk,
                 disks,
+                leads_with_all_copied: false,
             };
             state.handle_report(node, 0, reply);
         }

@@ -142,6 +142,9 @@ impl Replica {
                 upcoming_voters: self.log.upcoming_voters(),
                 disk: self.log.disk,
                 disks: logged_disks(&self.log),
+                leads_with_all_copied: is_leader
+                    && !self.log.has_deferred_copy()
+                    && cx.topology.format() >= 23,
             };
             self.links.send(to, Message::Report { round, report: report.into() }, cx);
         }

@@ -234,9 +234,11 @@ impl Replica {
         cx: &Context,
     ) -> Option<Message> {
         // One that was wiped while it left the shard is never offered a snapshot. One that waits for its enrolment may
-        // wait for these very slices. It speaks only beside a leader, whose majority must have had them.
+        // wait for these very slices. But its node's enrolled disk may have them, so it speaks only beside a leader that
+        // has had them too.
         let counts = self.rejoin.is_cleared() && self.rejoin.is_enrolled()
-            || self.rejoin.reports().any(|(_, it)| it.is_leader) && !self.rejoin.is_enrolled();
+            || self.rejoin.reports().any(|(_, it)| it.leads_with_all_copied)
+                && !self.rejoin.is_enrolled();
         let has_nothing = |&(tag, after): &(Tag, Stamp)| {
             self.log.is_empty() && counts && cx.store.held_through(self.log.shard, tag) <= after
         };
