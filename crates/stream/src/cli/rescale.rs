@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use tagline_dataflow::plan::Rescaling;
-use tagline_metadata::{Admin, Catalog, Edit, Job, Rejection};
+use tagline_metadata::{Admin, Catalog, Edit, Job, Phase, Rejection};
 
 use super::handover::Handover;
 use super::start::parameter;
@@ -127,9 +127,13 @@ async fn check_room_to_move(admin: &Admin, job: &Job) -> anyhow::Result<()> {
     if let Some(lack) = status.lack_of_room_to_move(name) {
         bail!("nothing was changed in {name}, since {lack}");
     }
+    let mut tasks = status.tasks.iter().filter(|it| it.job == *name).peekable();
+    let is_measured =
+        job.running && tasks.peek().is_some() && tasks.all(|it| it.report.phase == Phase::Running);
     ensure!(
-        job.running || status.has_room_for_any_move(),
-        "nothing was changed in {name}, since the disks may lack the room to move its state. Resume it first, so that it can be measured"
+        is_measured || status.has_room_for_any_move(),
+        "nothing was changed in {name}, since the disks may lack the room to move its state. {}, so that it can be measured",
+        if job.running { "Wait until all of its tasks run" } else { "Resume it first" }
     );
     Ok(())
 }
