@@ -71,7 +71,7 @@ impl Insert {
                 && [FORMAT_PARAM, KEY_FORMAT_PARAM]
                     .iter()
                     .all(|&it| params.get(it) == self.spec.params.get(it))
-                && (*plan == self.spec.params[PLAN_PARAM]
+                && (Version::is_same_layout(plan, &self.spec.params[PLAN_PARAM])
                     || self.former_plans.as_ref().is_some_and(|it| it.include(plan, is_same_text)))
         })
     }
@@ -88,8 +88,11 @@ impl Insert {
 
     /// The plan for a new job in a cluster of this format, or else the format that it needs.
     pub fn plan_for(&self, format: u32) -> std::result::Result<&String, u32> {
-        if format >= Version::Third.format() {
-            return Ok(&self.spec.params[PLAN_PARAM]);
+        let plan = &self.spec.params[PLAN_PARAM];
+        if Version::of(plan) == Some(Version::Fourth) && format < Version::Fourth.format() {
+            return Err(Version::Fourth.format());
+        } else if format >= Version::Third.format() {
+            return Ok(plan);
         }
         let plan = self.former_plans.as_ref().map(|it| &it.second);
         plan.filter(|it| FormerResults::of(it, false).is_none()).ok_or(Version::Third.format())
@@ -118,8 +121,9 @@ pub struct Session {
 
 impl Session {
     /// A session for each earlier version of plans, which accepts what is now refused. They are only for resuming jobs.
-    pub fn of_earlier_releases() -> [Self; 2] {
-        [Version::Second, Version::First].map(|version| Self { version, ..Self::default() })
+    pub fn of_earlier_releases() -> [Self; 3] {
+        [Version::Second, Version::First, Version::Third]
+            .map(|version| Self { version, ..Self::default() })
     }
 
     /// The streams whose schemas the tables in these statements would take their columns from.
@@ -156,7 +160,7 @@ impl Session {
             };
             let statements = parse(text, self.version == Version::First)?;
             let all = || statements.into_iter().filter_map(prepare).collect::<Result<_>>();
-            if self.version == Version::Third { all() } else { binding_as_format_21(all) }
+            if self.version >= Version::Third { all() } else { binding_as_format_21(all) }
         };
         let actions = on_large_stack(prepare);
         actions.inspect(|_| *self = next).map_err(|error| error.within(text))
@@ -238,6 +242,11 @@ impl Session {
             "partitions" => self.spec.partitions = Some(count()?),
             "standbys" => self.standbys = Some(count()?),
             "take-over" => self.taken_over = value.split(',').map(|it| it.trim().into()).collect(),
+            "grace" | "horizon" | "marker-interval" | "table.exec.state.ttl"
+                if self.version >= Version::Fourth && bind::has_unclear_unit(&value) =>
+            {
+                return refuse(span, bind::UNCLEAR_UNIT);
+            }
             "grace" | "horizon" | "marker-interval" => match humantime::parse_duration(&value) {
                 Ok(_) => _ = self.spec.params.insert(name, value),
                 Err(_) => return refuse(span, format!("'{name}' takes a time such as '10m'")),
@@ -310,7 +319,8 @@ impl Session {
                 false if !plan.fits(self.version) => {
                     refuse(span, "earlier releases could not run this query")
                 }
-                false => Ok(plan),
+                false if self.version < Version::Fourth => Ok(plan),
+                false => plan.check_needs().map(|()| plan).or_else(|why| refuse(span, why)),
             }
         };
         let explained = |plan: &Plan| {
@@ -347,7 +357,10 @@ impl Session {
             let plan = plan(root.clone(), sink, &job).ok().filter(|it| it.fits(Version::Second))?;
             Some(FormerPlans::new(plan, root))
         });
-        let plan = plan(root, sink, &job)?;
+        let mut plan = plan(root, sink, &job)?;
+        if self.version >= Version::Fourth {
+            plan.prove_upserts();
+        }
         // An earlier version of plans would drop the format.
         let reads_changes = !plan.debezium_streams().is_empty();
         let former_plans = former_plans.filter(|_| !reads_changes);
@@ -360,8 +373,10 @@ impl Session {
             return refuse(span, "a job never ends, so the mode 'batch' is only for a bare SELECT");
         }
         self.spec.name = None;
-        let (stream, is_upsert, warnings) =
+        let (stream, is_upsert, mut warnings) =
             (plan.sink.stream.clone(), !plan.sink.primary_key.is_empty(), plan.unbounded_state());
+        warnings
+            .extend(plan.check_needs().err().map(|it| format!("a new job would be refused: {it}")));
         let standbys = self.standbys;
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
@@ -426,6 +441,7 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
         rekeys_in_order: false,
         closes_sessions_at_once,
         expires: false,
+        has_proved_upserts: false,
     };
     Ok(Plan { rekeys_in_order: plan.rekeys_table(), ..plan })
 }

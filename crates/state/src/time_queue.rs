@@ -229,6 +229,27 @@ impl<K: Data, V: Data + Default> TimeQueue<K, V> {
         }
     }
 
+    /// The latest due time of the entries that have been added.
+    pub fn last_due(&self) -> Option<Time> {
+        self.due.keys().next_back().copied()
+    }
+
+    /// Takes out one of the entries that are due last, and gives its key. There must be one.
+    pub fn pop_last(&mut self) -> K {
+        self.add_pending();
+        let mut last = self.due.last_entry().expect("there is an entry");
+        let slot = last.get_mut().pop_back().expect("no time is kept without entries");
+        if last.get().is_empty() {
+            let (due, _) = last.remove_entry();
+            self.sorted = self.sorted.filter(|&it| it != due);
+            self.first_due = self.due.keys().next().copied();
+        }
+        self.len -= 1;
+        let (_, key): (Time, K) = recall(self.slots.key(slot));
+        self.slots.remove(slot);
+        key
+    }
+
     /// Takes out the entry that is due first. There must be one.
     pub fn pop(&mut self) -> (K, V) {
         if self.pending.1 == self.first_due {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use tagline_state::{Key, Time, TimeQueue};
 
+use super::process::Out;
 use super::stream::Stream;
 
 /// Timers that fire once the job's first stage has passed a position. Made by
@@ -52,5 +53,20 @@ impl<T: 'static> Stream<T> {
                 Some("map_with_position must come before the job's first shuffle".into());
         }
         self.then(move |step, event, next| next.push(step, convert(event, step.position())))
+    }
+}
+
+impl<T> Out<'_, T> {
+    /// Makes an event with a time of its own, from a timer. If it was made of a record whose [position](Out::position)
+    /// is given, a later [join to a table](super::Keyed::join_as_of) goes by that, and not by how far this task has read.
+    #[doc(hidden)]
+    pub fn emit_from(&mut self, position: Option<Time>, time: Time, event: T) {
+        let (origin, read_to) = (self.step.origin, self.step.read_to);
+        if let Some(position) = position {
+            self.step.origin.iter_mut().for_each(|it| it.position = position);
+            self.step.read_to = position;
+        }
+        self.emit_at(time, event);
+        (self.step.origin, self.step.read_to) = (origin, read_to);
     }
 }

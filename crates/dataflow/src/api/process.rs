@@ -562,11 +562,16 @@ impl<K: Key> State<K> {
         self.keep::<K, ()>("timers", name, agenda.clone(), TimeQueue::view(agenda.clone()));
         self.may_divide_last(Division::by_timed_key::<K>());
         self.watermark_host.get_or_insert(self.graph.borrow().stores.len() - 1);
-        let signals = self.signals.clone();
-        let own =
-            Timers { agenda: agenda.clone(), clock: clock.clone(), side, signals: signals.clone() };
-        self.timers.push(own);
-        Timers { agenda, clock, side, signals }
+        let (signals, reach) = (self.signals.clone(), Rc::<Cell<_>>::default());
+        let timers = || Timers {
+            agenda: agenda.clone(),
+            clock: clock.clone(),
+            side,
+            signals: signals.clone(),
+            reach: reach.clone(),
+        };
+        self.timers.push(timers());
+        timers()
     }
 
     /// Makes state in which events only wait for some timers, which are made last. If a job that replaces this one
@@ -928,6 +933,13 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn do_chore(&mut self, step: &mut OperatorContext) -> bool {
+        if let Some(timers) = self.timers.iter_mut().find(|it| it.has_one_too_late())
+            && step.spend(BACKGROUND_FUEL)
+        {
+            timers.bring_last_forward();
+            step.may_have_due = true;
+            return true;
+        }
         if self.fire_position_timer(step)
             || self.process.has_background_work() && self.do_background_work(step)
         {

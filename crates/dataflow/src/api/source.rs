@@ -52,6 +52,7 @@ pub struct Source<T> {
     /// Whether each event's time is when it was logged, which never goes back.
     is_timed_by_log: bool,
     follows_log_clock: bool,
+    is_in_order_of_logging: bool,
 }
 
 impl<T: 'static> Source<T> {
@@ -82,6 +83,7 @@ impl<T: 'static> Source<T> {
             is_provisional: false,
             is_timed_by_log: false,
             follows_log_clock: false,
+            is_in_order_of_logging: false,
         }
     }
 
@@ -187,6 +189,14 @@ impl<T: 'static> Source<T> {
         Self { follows_log_clock: true, ..self }
     }
 
+    /// Raises the watermark to the millisecond before each record was logged, before that record is taken. A process with
+    /// timers then gets the events of all partitions in that order, even where no ticks lie between them. The events
+    /// must be timed by the log.
+    #[doc(hidden)]
+    pub fn in_order_of_logging(self) -> Self {
+        Self { is_in_order_of_logging: true, ..self }
+    }
+
     /// Has the watermark follow a leap of the nodes' clocks only at double speed. Producers whose
     /// clocks are wrong along with those then cannot carry it ahead for good.
     ///
@@ -240,6 +250,7 @@ impl<T: 'static> Source<T> {
             is_provisional,
             is_timed_by_log,
             follows_log_clock,
+            is_in_order_of_logging,
         } = self;
         // Only the log's order shows that a partition has nothing before a tick.
         let feed = if idle_timeout.is_some() { InputGroup::Ordered } else { feed };
@@ -275,6 +286,7 @@ impl<T: 'static> Source<T> {
                 saved: Table::new(),
             }),
             follows_log_clock,
+            is_in_order_of_logging,
             is_timed_by_log: is_timed_by_log || follows_log_clock || idle_timeout == Some(0),
             clock,
             lateness,

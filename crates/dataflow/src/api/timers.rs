@@ -23,6 +23,8 @@ pub struct Timers<K> {
     /// The side whose watermark that is, unless it is that of all the input.
     pub(super) side: Option<Side>,
     pub(super) signals: Rc<TimerSignals>,
+    /// See [`Timers::keep_within`].
+    pub(super) reach: Rc<Cell<Option<Time>>>,
 }
 
 /// What the timers of one process and its operator tell each other.
@@ -42,6 +44,32 @@ impl<K: Key> Timers<K> {
         if time <= self.clock.get() {
             self.signals.may_be_due.set(true);
         }
+    }
+
+    /// Has each timer that is more than `reach` beyond the watermark fire as soon as the task has time. So those that were
+    /// set while a parameter was longer can be set anew. The process must set none after [`Timers::latest`].
+    #[doc(hidden)]
+    pub fn keep_within(&mut self, reach: Time) {
+        self.reach.set(Some(reach));
+    }
+
+    /// The latest time for which a timer stays set.
+    #[doc(hidden)]
+    #[inline]
+    pub fn latest(&self) -> Time {
+        let known = self.reach.get().filter(|_| self.clock.get() > Time::MIN);
+        known.map_or(Time::MAX, |reach| self.clock.get().saturating_add(reach))
+    }
+
+    /// Whether a timer is set for later than that.
+    pub(super) fn has_one_too_late(&self) -> bool {
+        self.reach.get().is_some() && self.agenda.borrow().last_due() > Some(self.latest())
+    }
+
+    /// Makes the last timer due.
+    pub(super) fn bring_last_forward(&mut self) {
+        let key = self.agenda.borrow_mut().pop_last();
+        self.set(&key, self.clock.get());
     }
 
     /// The watermark that these timers follow.

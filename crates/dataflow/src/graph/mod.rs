@@ -124,6 +124,8 @@ pub struct SourceNode {
     pub follows_log_clock: bool,
     /// Whether its events are known to have the times at which they were logged.
     pub is_timed_by_log: bool,
+    /// See [`Source::in_order_of_logging`](crate::Source::in_order_of_logging).
+    pub is_in_order_of_logging: bool,
     /// Decodes its records.
     pub intake: Box<dyn Intake>,
     /// What the job said with [`Source::priority`](crate::api::Source::priority).

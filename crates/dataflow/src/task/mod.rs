@@ -24,6 +24,7 @@ mod inputs;
 mod lanes;
 mod lazy_restore;
 mod log_time;
+mod logging_order;
 mod lookahead;
 mod lookups;
 mod marker;

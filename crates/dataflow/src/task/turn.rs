@@ -207,6 +207,7 @@ impl Task {
 
         if is_source {
             self.note_input_batch(slice);
+            self.approach(feed, input, slice);
         }
         let after_position = self.take_position(input, slice)?;
         let slice = after_position.as_ref().unwrap_or(slice);

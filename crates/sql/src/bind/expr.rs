@@ -110,6 +110,16 @@ impl<'a> Binder<'a> {
                 let same = test(Function::IsNotDistinct, self.bind_all([&**left, right])?);
                 same.map(|it| it.negated_if(matches!(expr, Form::IsDistinctFrom(..))))
             }
+            Form::In { expr, target: InTarget::List(list), negated, global: false }
+                if is_list(expr) || list.iter().any(is_list) =>
+            {
+                let (sought, list) = (self.bind(expr)?, self.bind_all(list)?);
+                let tests = list.into_iter().map(|it| nested::are_fields_equal(sought.clone(), it));
+                let tests = tests.collect::<Checked<_>>();
+                tests
+                    .and_then(|it| uniform(Function::Or, it, Type::Boolean, Type::Boolean))
+                    .map(|it| it.negated_if(*negated))
+            }
             Form::In { expr, target: InTarget::List(list), negated, global: false } => {
                 test(Function::In, self.bind_all([&**expr].into_iter().chain(list))?)
                     .map(|it| it.negated_if(*negated))
@@ -139,9 +149,12 @@ impl<'a> Binder<'a> {
                 }
             }
             Form::Case { operand, conditions, else_result, .. } => {
+                let has_list = operand.as_deref().is_some_and(is_list)
+                    || conditions.iter().any(|it| is_list(&it.condition));
                 let operand = operand.as_ref().map(|it| self.bind(it)).transpose()?;
                 let tests = self.bind_all(conditions.iter().map(|it| &it.condition))?.into_iter();
                 let tests = tests.map(|it| match &operand {
+                    Some(operand) if has_list => nested::are_fields_equal(operand.clone(), it),
                     Some(operand) => compare(Comparison::Equal, operand.clone(), it),
                     None => Ok(it),
                 });
@@ -269,8 +282,13 @@ impl<'a> Binder<'a> {
                 Type::Boolean,
             ));
         }
+        let has_list = is_list(left) || is_list(right);
         let (left, right) = (self.bind(left)?, self.bind(right)?);
         Ok(match operator {
+            BinaryOperator::Eq | BinaryOperator::NotEq if has_list => {
+                let is_negated = *operator == BinaryOperator::NotEq;
+                nested::are_fields_equal(left, right).map(|it| it.negated_if(is_negated))
+            }
             BinaryOperator::Plus => arithmetic(Arithmetic::Add, left, right),
             BinaryOperator::Minus => arithmetic(Arithmetic::Subtract, left, right),
             BinaryOperator::Multiply => arithmetic(Arithmetic::Multiply, left, right),
@@ -308,6 +326,16 @@ impl<'a> Binder<'a> {
             }
             (name, args) => functions::call(name, self.bind_all(args.iter().copied())?),
         })
+    }
+}
+
+/// Whether it is written as `(a, b)` or `ROW(a, b)`. Such a list is compared field by field.
+fn is_list(expr: &ast::Expr) -> bool {
+    match expr {
+        ast::Expr::Tuple(_) => true,
+        ast::Expr::Nested(inner) => is_list(inner),
+        ast::Expr::Function(call) => call.name.to_string().eq_ignore_ascii_case("ROW"),
+        _ => false,
     }
 }
 

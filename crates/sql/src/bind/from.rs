@@ -12,13 +12,11 @@ use super::operators::Checked;
 use super::{Column, Relation, Tables, Typed, rank, time_of, unnest};
 use crate::error::{Result, refuse, refuse_any};
 use crate::expr::Expr;
-use crate::plan::{Calendar, Node, Operator, Windows};
+use crate::plan::{Calendar, MAX_OVERLAP, Node, Operator, Windows};
 use crate::value::time::DAY_MS;
 use crate::value::{Type, Value, Zone};
 
-/// A row may be in so many hopping windows.
-const MAX_OVERLAP: i64 = 100_000;
-/// The same for those with an offset or a time zone, in each of which it is counted by itself.
+/// A row may be in so many hopping windows with an offset or a time zone, in each of which it is counted by itself.
 const MAX_CALENDAR_OVERLAP: i64 = 1_000;
 const USAGE: &str = "write TUMBLE(TABLE name, DESCRIPTOR(time), size), HOP(TABLE name, DESCRIPTOR(time), slide, size) \
                      or CUMULATE(TABLE name, DESCRIPTOR(time), step, size), each perhaps with an offset at its end, \
@@ -281,7 +279,8 @@ impl Tables {
                 time.span(),
                 format!(
                     "{time} is not the time of these rows. That is a table's WATERMARK column, its PROCTIME() if it has no \
-                 watermark, or the window_time of an aggregate. A join without AS OF, or a result that changes, has none"
+                 watermark, or the window_time of an aggregate. A join without AS OF, or a result that changes, has none. \
+                 Nor has a UNION of a TIMESTAMP and a TIMESTAMP_LTZ"
                 ),
             );
         }

@@ -8,6 +8,7 @@ use crate::expr::{
     TextFunction, binds_as_format_21,
 };
 use crate::value::decimal::MAX_PRECISION;
+use crate::value::time::DAY_MS;
 use crate::value::time::{self, Unit};
 use crate::value::{Type, Value, Zone};
 
@@ -249,7 +250,16 @@ fn length_of(unit: &str) -> Checked<Expr> {
 
 pub(super) fn round_time(rounding: Rounding, time: Typed, unit: &str) -> Checked {
     if let zoned @ Type::Zoned(_) = time.ty {
-        return Ok(round_time(rounding, time.cast(Type::Timestamp), unit)?.cast(zoned));
+        let local = time.clone().cast(Type::Timestamp);
+        let rounded = round_time(rounding, local.clone(), unit)?;
+        if length_of(unit)? == Expr::integer(DAY_MS) {
+            return Ok(rounded.cast(zoned));
+        }
+        // A local time may come twice, so it is the instant that is moved.
+        let [subtract, add] =
+            [Arithmetic::Subtract, Arithmetic::Add].map(|it| Function::Arithmetic(it, 0));
+        let distance = Typed::call(subtract, [rounded.expr, local.expr], Type::Interval);
+        return Ok(Typed::call(add, [time.expr, distance.expr], zoned));
     }
     let ty =
         if time.ty == Type::Date && !binds_as_format_21() { Type::Date } else { Type::Timestamp };

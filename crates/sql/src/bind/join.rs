@@ -8,7 +8,7 @@ use sqlparser::tokenizer::Span;
 use super::from::Source;
 use super::{Column, time_of};
 use crate::error::{Result, refuse};
-use crate::expr::{Comparison, Expr, Function};
+use crate::expr::{Comparison, Expr, Function, binds_as_format_21};
 use crate::plan::{Join, Node, Operator};
 
 pub(super) struct Joined {
@@ -32,15 +32,20 @@ impl Joined {
         };
         let [mut filters, mut keys]: [[Vec<Expr>; 2]; 2] = Default::default();
         let (interval, mut rest) = (interval(&on, &columns, split), Vec::new());
-        for condition in on {
+        for (at, condition) in on.iter().cloned().enumerate() {
             if let Some(side) = side_of(&condition).filter(|&side| !is_outer[side]) {
                 filters[side].push(condition.without_first(side * split));
             } else if let Expr::Call(Function::Compare(Comparison::Equal), both) = &condition
                 && let (Some(first), Some(second)) = (side_of(&both[0]), side_of(&both[1]))
                 && first != second
             {
-                keys[first].push(both[0].clone().without_first(first * split));
-                keys[second].push(both[1].clone().without_first(second * split));
+                for (side, key) in [(first, &both[0]), (second, &both[1])] {
+                    // The conditions of an inner side are its filters.
+                    let is_guard = |it: &Expr| is_outer[side] && side_of(it) == Some(side);
+                    keys[side].push(
+                        guarded(key.clone(), on.split_at(at), is_guard).without_first(side * split),
+                    );
+                }
             } else {
                 rest.push(condition);
             }
@@ -75,6 +80,21 @@ impl Joined {
             }),
         };
         Ok(Node { operator, inputs, keys: key_count, width: columns.len() }.filter(afterwards))
+    }
+}
+
+/// A key that is null for the rows which its own side's conditions give no partner, so that it cannot fail for those.
+/// Takes the conditions before its equality and after it. A later one counts only if it cannot fail itself.
+pub(super) fn guarded(
+    key: Expr,
+    (before, after): (&[Expr], &[Expr]),
+    is_of_its_side: impl Fn(&Expr) -> bool,
+) -> Expr {
+    let all = before.iter().chain(after.iter().filter(|it| !it.may_fail()));
+    let guards = Vec::from_iter(all.filter(|it| is_of_its_side(it)).cloned());
+    match key.may_fail() && !guards.is_empty() && !binds_as_format_21() {
+        true => Function::Case.of([Function::And.of(guards), key, Expr::NULL]),
+        false => key,
     }
 }
 

@@ -1,8 +1,8 @@
 //! Making rows, arrays and maps, and taking them apart.
 
 use super::Typed;
-use super::operators::{Checked, unify_choices};
-use crate::expr::{Expr, Function, NestedFunction};
+use super::operators::{Checked, compare, uniform, unify_choices};
+use crate::expr::{Comparison, Expr, Function, NestedFunction};
 use crate::names::is_same_name;
 use crate::value::{Nested, NestedType, Type, Value};
 
@@ -85,7 +85,10 @@ pub(super) fn element(whole: Typed, index: Typed) -> Checked {
         }
         Some(&Nested::Array(item)) => (index.widen(Type::BIGINT)?, item),
         Some(&Nested::Map(Type::Integer(_), value)) => (index.widen(Type::BIGINT)?, value),
-        Some(&Nested::Map(key, value)) => (index.widen(key)?, value),
+        Some(&Nested::Map(key, value)) => {
+            check_exact(index.ty, key)?;
+            (index.widen(key)?, value)
+        }
         _ => return Err(format!("only an array or a map has elements, and this is {}", whole.ty)),
     };
     let of = whole.ty.nested().expect("it has elements");
@@ -113,7 +116,9 @@ pub(super) fn function(name: &str, args: &[Typed]) -> Option<Checked> {
 }
 
 fn contains(array: Typed, item: Type, sought: Typed) -> Checked {
+    let types = [item, sought.ty];
     let (mut both, ty) = unify_choices(vec![Typed::new(Expr::Column(0), item), sought])?;
+    types.into_iter().try_for_each(|it| check_exact(it, ty))?;
     let of = NestedType::from(Nested::Array(ty));
     both[0] = array.cast(Type::Nested(of)).expr;
     Ok(call(NestedFunction::Contains, of, both, Type::Boolean))
@@ -122,4 +127,40 @@ fn contains(array: Typed, item: Type, sought: Typed) -> Checked {
 /// Refuses to put values of this type in order.
 pub(super) fn check_order(ty: Type) -> Checked<()> {
     ty.nested().map_or(Ok(()), |_| Err(format!("values of {ty} have no order")))
+}
+
+/// Refuses to compare values of one type as another, if a decimal in them would lose places.
+pub(super) fn check_exact(from: Type, to: Type) -> Checked<()> {
+    match (from, to) {
+        (Type::Decimal(_, had), Type::Decimal(_, kept)) if kept < had => Err(format!(
+            "{from} would lose places as {to}, so they cannot be compared exactly here; CAST both to one type"
+        )),
+        (Type::Nested(from), Type::Nested(to)) => {
+            from.pair_with(&to).into_iter().flatten().try_for_each(|it| check_exact(it.0, it.1))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The fields of a value that is a row.
+fn fields_of(row: &Typed) -> Option<Vec<Typed>> {
+    let of = row.ty.nested().filter(|it| matches!(**it, Nested::Row(_)))?;
+    let field = |(at, ty): (usize, Type)| match &row.expr {
+        Expr::Call(Function::Nested((NestedFunction::Construct, _)), parts) => {
+            Typed::new(parts[at].clone(), ty)
+        }
+        whole => call(NestedFunction::Field(at), of, vec![whole.clone()], ty),
+    };
+    Some(of.part_types().into_iter().enumerate().map(field).collect())
+}
+
+/// Whether two lists of values are equal, which is unknown if only a null could tell them apart.
+pub(super) fn are_fields_equal(one: Typed, other: Typed) -> Checked {
+    match fields_of(&one).zip(fields_of(&other)).filter(|it| it.0.len() == it.1.len()) {
+        Some((own, others)) => {
+            let all = own.into_iter().zip(others).map(|it| are_fields_equal(it.0, it.1));
+            uniform(Function::And, all.collect::<Checked<_>>()?, Type::Boolean, Type::Boolean)
+        }
+        None => compare(Comparison::Equal, one, other),
+    }
 }

@@ -71,7 +71,10 @@ pub(super) fn test(function: Function, args: Vec<Typed>) -> Checked {
     });
     let Some((_, scale)) = digits.filter(|it| it.0 + it.1 > MAX_PRECISION && !binds_as_format_21())
     else {
-        return Ok(Typed::call(function, unify(args)?.0, Type::Boolean));
+        let types = Vec::from_iter(args.iter().map(|it| it.ty).filter(|it| it.nested().is_some()));
+        let (args, common) = unify(args)?;
+        types.into_iter().try_for_each(|it| nested::check_exact(it, common))?;
+        return Ok(Typed::call(function, args, Type::Boolean));
     };
     // No type holds them all, so they are compared in pairs, of which one keeps its digits.
     if function == Function::In {

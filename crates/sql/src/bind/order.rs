@@ -32,6 +32,12 @@ impl Tables {
     /// A query's rows in no order, and the order that it asks for. The rows may have more columns than are named.
     pub fn ordered(&self, query: &Query) -> Result<(Relation, Order)> {
         let (offset, limit) = offset_and_limit(query)?;
+        // Parentheses around a whole query change nothing.
+        if let SetExpr::Query(inner) = &*query.body
+            && query.to_string() == query.body.to_string()
+        {
+            return self.ordered(inner);
+        }
         let mut rows = self.unordered(query, &query.body)?;
         let by = match query.order_by.as_ref().map(|it| (&it.kind, &it.interpolate)) {
             None => return Ok((rows, Order { keys: Vec::new(), offset, limit })),

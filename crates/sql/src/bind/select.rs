@@ -296,9 +296,13 @@ fn unite(sides: [Relation; 2], span: Span) -> Result<Relation> {
             format!("this side of the UNION has {other} columns, and the first has {width}"),
         );
     }
+    // A local time that is cast to an instant moves, and so is no longer its row's time.
+    let is_instant = |it: &Column| matches!(it.ty, Type::Zoned(_));
     let united = |(one, other): (&Column, &Column)| match one.ty.common(other.ty) {
         Some(ty) => Ok(Column {
-            time: one.time.filter(|_| one.time == other.time),
+            time: one
+                .time
+                .filter(|_| one.time == other.time && is_instant(one) == is_instant(other)),
             is_arrival: one.is_arrival && other.is_arrival,
             ..Column::new(&one.name, ty)
         }),

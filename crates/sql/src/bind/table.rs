@@ -155,6 +155,9 @@ fn set_options(table: &mut Table, options: &[Setting]) -> Result<()> {
                 table.key_format = key_format(table, value)
                     .or_else(|why| refuse(*span, format!("'{name}' {why}")))?;
             }
+            None if name == IDLE_TIMEOUT && has_unclear_unit(value) => {
+                return refuse(*span, UNCLEAR_UNIT);
+            }
             None if name == IDLE_TIMEOUT => match humantime::parse_duration(value) {
                 // As in Flink, zero turns it off.
                 Ok(timeout) => {
@@ -287,4 +290,11 @@ fn fits(given: Type, column: Type) -> bool {
         (Type::Timestamp | Type::Zoned(_), Type::Date) => false,
         _ => given.common(column).is_some(),
     }
+}
+
+pub(crate) const UNCLEAR_UNIT: &str = "the unit M may mean minutes or months; write min or months";
+
+/// Whether a duration has the unit that Flink takes for minutes, and the rest of Tagline for months.
+pub(crate) fn has_unclear_unit(duration: &str) -> bool {
+    duration.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M")
 }

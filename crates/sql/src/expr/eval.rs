@@ -31,7 +31,7 @@ impl Expr {
 }
 
 impl Function {
-    fn is_logical(&self) -> bool {
+    pub(super) fn is_logical(&self) -> bool {
         matches!(
             self,
             Self::And | Self::Or | Self::Not | Self::In | Self::IsNotDistinct | Self::Compare(_)

@@ -159,6 +159,13 @@ impl Expr {
         }
     }
 
+    /// Whether it may reject a row. Only tests and choices of columns and constants are known not to.
+    pub fn may_fail(&self) -> bool {
+        let Self::Call(function, args) = self else { return false };
+        !(function.is_logical() || matches!(function, Function::Case | Function::Coalesce))
+            || args.iter().any(Self::may_fail)
+    }
+
     pub fn terms(&self) -> usize {
         match self {
             Self::Call(_, args) => 1 + args.iter().map(Self::terms).sum::<usize>(),

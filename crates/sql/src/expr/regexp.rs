@@ -6,6 +6,7 @@ use std::fmt::Write;
 
 use fancy_regex::{Regex, RegexBuilder};
 use serde::{Deserialize, Serialize};
+use tagline_stream::ProgressCounter;
 
 use super::text::check_size;
 use crate::value::{Fault, Value};
@@ -56,6 +57,8 @@ impl Regexp {
         let text = arg(0);
         let regex =
             if text.ends_with(|it| LINE_ENDS.contains(it)) { &self.general } else { &self.usual };
+        // One match may take half a second, and a turn has hundreds of rows.
+        ProgressCounter::beat();
         let fault = |_| Fault::from("the pattern needs too much backtracking for this text");
         Ok(match *function {
             RegexpFunction::Matches => Value::Boolean(regex.is_match(text).map_err(fault)?),
@@ -70,6 +73,7 @@ impl Regexp {
                 while start <= text.len()
                     && let Some(found) = regex.find_from_pos(text, start).map_err(fault)?
                 {
+                    ProgressCounter::beat();
                     inserted_bytes += arg(1).len();
                     check_size(inserted_bytes)?;
                     result.extend([&text[copied..found.start()], arg(1)]);

@@ -21,7 +21,7 @@ pub(crate) struct Correction {
 impl Plan {
     /// Takes a plan as it is written. Gives it as it runs until its job is converted, and what it is then.
     pub(super) fn with_correction(mut self, version: Version) -> (Self, Option<Correction>) {
-        if version == Version::Third {
+        if version >= Version::Third {
             return (self, None);
         } else if version == Version::First {
             self.mark_first_version_tables();

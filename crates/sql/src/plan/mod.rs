@@ -4,11 +4,13 @@
 //! any other change needs a new version of [`StoredPlan`].
 
 mod calendar;
+mod expansion;
 mod expiry;
 mod explain;
 mod first_rows;
 mod former;
 mod places;
+mod properties;
 mod prune;
 mod stored;
 mod table;
@@ -21,7 +23,9 @@ use serde::{Deserialize, Serialize};
 use tagline_log::format::{FieldSince, VariantSince};
 
 pub(crate) use calendar::Calendar;
+pub(crate) use expansion::MAX_OVERLAP;
 pub(crate) use former::Correction;
+pub(crate) use properties::Provenance;
 pub use stored::{CONVERT_PARAM, FormerResults};
 pub(crate) use stored::{FormerPlans, StoredPlan, Version};
 pub(crate) use table::{Origin, Table};
@@ -45,6 +49,10 @@ pub(crate) struct Plan {
     /// Whether it lets [state](Node::can_expire) go after a time, which is a parameter of its job.
     #[serde(with = "FieldSince::<22>")]
     pub expires: bool,
+    /// Whether its upserts go by their rows' [`Provenance`], and are shuffled unless they are proved to be in their keys'
+    /// tasks. Only the fourth version of plans does that.
+    #[serde(skip)]
+    pub has_proved_upserts: bool,
 }
 
 /// An operator with all that feeds it.

@@ -3,7 +3,7 @@
 //! A partition keeps its order even if the clocks are set back. Places are added when the job is built, and are not
 //! stored in its plan. A top-N's state suits it with or without them, but a join's does not.
 
-use super::{Node, Operator, Origin, Version};
+use super::{Node, Operator, Origin, Provenance, Version};
 use crate::expr::Expr;
 use crate::value::Type;
 use crate::value::json::Field;
@@ -22,7 +22,7 @@ impl Node {
                 && input.is_logged_time(by.column)
             {
                 input.append_place(by.column, &streams);
-                input.move_place_before_keys(node.keys);
+                input.move_before_keys(2, node.keys);
             }
         });
     }
@@ -34,7 +34,7 @@ impl Node {
 
     /// Whether it gives each partition's rows in that partition's order.
     pub fn has_rows_in_order(&self) -> bool {
-        self.all().into_iter().all(Self::is_stateless)
+        self.provenance() == Provenance::InOrder
     }
 
     /// Whether this column has the `PROCTIME()` of a table's record.
@@ -94,24 +94,29 @@ impl Node {
                 let (input, at) = self.source_of(column).expect("it is a logged time");
                 let end = self.inputs[..=input].iter().map(|it| it.width - self.keys).sum();
                 self.inputs[input].append_place(at, streams);
-                self.inputs[input].move_place_before_keys(self.keys);
-                self.exprs().for_each(|it| it.skip_columns(end..end + 2));
-                self.width += 2;
-                let columns = (0..end).chain(end + 2..self.width).chain(end..end + 2);
-                *self = self.clone().project(columns.map(Expr::Column).collect());
-                return;
+                return self.pass_on(2, input, end);
             }
         }
         self.width += 2;
     }
 
-    fn move_place_before_keys(&mut self, keys: usize) {
+    /// Gives its own rows the `count` columns that were just appended to an input. That input's other columns end at `end` in them.
+    pub(super) fn pass_on(&mut self, count: usize, input: usize, end: usize) {
+        self.inputs[input].move_before_keys(count, self.keys);
+        self.exprs().for_each(|it| it.skip_columns(end..end + count));
+        self.width += count;
+        let columns = (0..end).chain(end + count..self.width).chain(end..end + count);
+        *self = self.clone().project(columns.map(Expr::Column).collect());
+    }
+
+    /// Moves its last `count` columns before the `keys` that precede them.
+    fn move_before_keys(&mut self, count: usize, keys: usize) {
         let (start, mut same) =
-            (self.width - 2 - keys, Vec::from_iter((0..self.width).map(Expr::Column)));
+            (self.width - count - keys, Vec::from_iter((0..self.width).map(Expr::Column)));
         if let Operator::Project(exprs) = &mut self.operator {
-            exprs[start..].rotate_right(2);
+            exprs[start..].rotate_right(count);
         } else {
-            same[start..].rotate_right(2);
+            same[start..].rotate_right(count);
             *self = self.clone().project(same);
         }
     }

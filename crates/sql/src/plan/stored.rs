@@ -21,16 +21,25 @@ pub(crate) enum Version {
     First = 1,
     Second,
     /// It is laid out like the second, and runs as it is written. It ends in the names of any streams of Debezium's.
-    #[default]
     Third,
+    /// It is laid out like the third, and [proves its upserts](Plan::prove_upserts). A plan that would run alike without
+    /// that is stored in the third.
+    #[default]
+    Fourth,
 }
 
 impl Version {
     pub fn of(text: &str) -> Option<Self> {
         let (number, _) = text.split_once('.')?;
-        [Self::First, Self::Second, Self::Third]
+        [Self::First, Self::Second, Self::Third, Self::Fourth]
             .into_iter()
             .find(|&it| (it as u8).to_string() == number)
+    }
+
+    /// Whether two stored plans are alike, or differ only in being of the third and the fourth version.
+    pub fn is_same_layout(one: &str, other: &str) -> bool {
+        let is_recent = |it| Self::of(it) >= Some(Self::Third);
+        one == other || is_recent(one) && is_recent(other) && one[2..] == other[2..]
     }
 
     /// The format from which on every worker can run it, and in which it is encoded.
@@ -38,6 +47,7 @@ impl Version {
         match self {
             Self::First | Self::Second => 21,
             Self::Third => 22,
+            Self::Fourth => 23,
         }
     }
 }
@@ -92,6 +102,7 @@ impl Additions {
 impl Plan {
     /// Its text in this version, or at least in the second.
     pub fn to_stored(&self, version: Version) -> String {
+        let version = if self.has_proved_upserts { version } else { version.min(Version::Third) };
         match self.debezium_streams() {
             streams if streams.is_empty() || version < Version::Third => {
                 encode(version.max(Version::Second), &(self, Additions::of(self)))
@@ -184,6 +195,7 @@ fn decode(text: &str) -> Option<Plan> {
     let (version, bytes) = (Version::of(text)?, URL_SAFE_NO_PAD.decode(&text[2..]).ok()?);
     let (mut plan, rest) =
         in_format(version.format(), || postcard::take_from_bytes::<Plan>(&bytes)).ok()?;
+    plan.has_proved_upserts = version >= Version::Fourth;
     if version > Version::First {
         let (additions, rest) = postcard::take_from_bytes::<Additions>(rest).ok()?;
         additions.add_to(&mut plan);

@@ -14,7 +14,7 @@ impl Node {
         })
     }
 
-    pub(super) fn is_stateless(&self) -> bool {
+    pub fn is_stateless(&self) -> bool {
         use Operator::*;
         matches!(self.operator, Scan(_) | Filter(_) | Project(_) | Union | Unnest(_))
             || self.operator.assigns_windows()

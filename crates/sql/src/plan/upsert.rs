@@ -5,7 +5,7 @@
 
 use tagline_batch::KeyFormat;
 
-use super::{Node, Operator, Origin, Plan};
+use super::{Node, Operator, Origin, Plan, Provenance};
 use crate::expr::Expr;
 use crate::value::Type;
 use crate::value::json::Field;
@@ -20,23 +20,52 @@ pub(crate) struct UpsertKey {
 impl Plan {
     /// Whether it upserts rows that are each made of one record. Of a key's rows, the last in the log then counts.
     pub fn upserts_records(&self) -> bool {
-        self.upserts_plain_rows() && !self.root.is_updating()
+        let has_records = match self.has_proved_upserts {
+            true => self.root.provenance() < Provenance::Combined && self.upsert_key().is_none(),
+            false => self.has_only_plain_operators(),
+        };
+        has_records && !self.sink.primary_key.is_empty() && !self.root.is_updating()
     }
 
     /// The same for rows that can be retracted, if several of them may have one key.
     pub fn rekeys_table(&self) -> bool {
+        let has_records = match self.has_proved_upserts {
+            true => self.root.provenance() == Provenance::InOrder,
+            false => self.has_only_plain_operators(),
+        };
         let is_copy = self.root.is_unique_by(&self.sink.primary_key);
-        self.upserts_plain_rows() && self.root.is_updating() && !is_copy
+        has_records && !self.sink.primary_key.is_empty() && self.root.is_updating() && !is_copy
     }
 
-    fn upserts_plain_rows(&self) -> bool {
-        let is_plain = |node: &&Node| {
+    /// Up to the third version, only such plans followed the order of the log.
+    fn has_only_plain_operators(&self) -> bool {
+        self.root.all().iter().all(|node| {
             matches!(
                 node.operator,
                 Operator::Scan(_) | Operator::Filter(_) | Operator::Project(_) | Operator::Union
             )
+        })
+    }
+
+    /// Has it run as a plan of the fourth version, if that makes any difference. Otherwise older workers can run it too.
+    pub fn prove_upserts(&mut self) {
+        let choices = |it: &Self| {
+            (it.upserts_records(), it.rekeys_table(), it.upsert_key().map(|it| it.parts.is_some()))
         };
-        !self.sink.primary_key.is_empty() && self.root.all().iter().all(is_plain)
+        let before = choices(self);
+        self.has_proved_upserts = true;
+        self.has_proved_upserts = choices(self) != before;
+    }
+
+    /// Whether it keeps the rows that lookups find in other tasks than their keys', as an earlier version could.
+    pub fn misplaces_upserts(&self) -> bool {
+        let is_unshuffled = |it: &Self| it.upsert_key().is_some_and(|key| key.parts.is_some());
+        is_unshuffled(self) && !is_unshuffled(&Self { has_proved_upserts: true, ..self.clone() })
+    }
+
+    /// Whether it [rekeys a table](Self::rekeys_table), and does so in the order of the log.
+    pub fn orders_rekeyed_rows(&self) -> bool {
+        self.rekeys_in_order || self.has_proved_upserts && self.rekeys_table()
     }
 
     pub fn upsert_key(&self) -> Option<UpsertKey> {
@@ -52,13 +81,26 @@ impl Plan {
         }
         let (parts, count) = node.unique_key_parts(&columns)?;
         let fields = || self.sink.primary_key.iter().map(|&at| self.sink.columns[at].0.clone());
-        (count > 0 && parts.len() == count && (0..count).all(|it| parts.contains(&it))).then(|| {
-            UpsertKey {
-                columns: columns.into_iter().zip(fields()).collect(),
-                parts: (count == node.keys && self.sink.key_format != Some(KeyFormat::Json))
-                    .then(|| parts.into_iter().zip(fields()).collect()),
-            }
+        let is_whole_key =
+            count > 0 && parts.len() == count && (0..count).all(|it| parts.contains(&it));
+        let parts = Vec::from_iter(parts.into_iter().zip(fields()));
+        // The first rows in the log are shuffled by their keys' values, and not by the texts of their records' keys.
+        let is_elsewhere = self.has_proved_upserts
+            && matches!(&node.operator, Operator::TopN(top) if top.waits_for_log)
+            && !UpsertKey::is_spelled_like_its_values(&parts);
+        let is_in_place =
+            count == node.keys && self.sink.key_format != Some(KeyFormat::Json) && !is_elsewhere;
+        is_whole_key.then(|| UpsertKey {
+            columns: columns.into_iter().zip(fields()).collect(),
+            parts: is_in_place.then_some(parts),
         })
+    }
+}
+
+impl UpsertKey {
+    /// Whether a record's key with these parts goes to the same task as their values do.
+    pub fn is_spelled_like_its_values(parts: &[(usize, Field)]) -> bool {
+        matches!(parts, [(_, Field { ty: Type::Integer(_) | Type::Text, .. })])
     }
 }
 
@@ -77,7 +119,13 @@ impl Node {
             Operator::Project(exprs) => {
                 exprs.extend([0, 1, 2].map(|it| Expr::Column(self.inputs[0].width + it)))
             }
-            _ => {}
+            Operator::Filter(_) | Operator::Union => {}
+            // The rows of any other operator that such a plan can have start with those of its first input.
+            _ => {
+                let end = self.inputs[0].width - self.keys;
+                self.inputs[0].append_arrival(scans);
+                return self.pass_on(3, 0, end);
+            }
         }
         self.width += 3;
         self.inputs.iter_mut().for_each(|it| it.append_arrival(scans));

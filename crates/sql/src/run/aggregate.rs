@@ -4,7 +4,7 @@ use tagline_stream::{Keyed, Out, Process, Stream, Table};
 
 use super::conversion::{Conversion, Switch};
 use super::counted_rows::CountedRows;
-use super::expiry::{KeyExpiry, timer_time};
+use super::expiry::{KeyExpiry, reached, timer_time};
 use super::flow::{Change, ChangeMode, Changes, replacement};
 use super::groups::{Accumulating, Group};
 use super::input::{KeySplitter, KeyedUpdate};
@@ -73,8 +73,8 @@ impl Process for Grouping {
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
         let Self { accumulating, groups, expiry, counted, mode, key_values, conversion, .. } = self;
         let now = out.time();
-        accumulating.expire(key, now);
-        if expiry.expires(key, now) {
+        accumulating.expire(key, reached(out));
+        if expiry.expires(key, reached(out)) {
             groups.remove(key);
             counted.iter_mut().for_each(|it| it.restart(key));
         }

@@ -6,6 +6,7 @@ use tagline_stream::schema::{
 use tagline_stream::{Job, Sink};
 
 use super::debezium::{READ_FIELDS, TELLING_FIELDS};
+use crate::names::is_same_name;
 use crate::plan::{Origin, Table, Version};
 use crate::value::json::Field;
 use crate::value::{Fault, Nested, Type, Value};
@@ -32,11 +33,15 @@ pub(super) fn is_read(job: &mut Job, version: Option<Version>) -> bool {
 /// The fields that the query needs.
 pub(super) fn columns(table: &Table) -> Vec<Column> {
     let fields = table.columns.iter().filter(|it| it.1 == Origin::Field).map(|it| &it.0);
+    let column = |it: &Field| Column::named(&it.name).in_any_case().read_as(reading(it.ty));
     if table.is_debezium {
         let row = Reading::Fields(fields.map(|it| (it.name.clone(), reading(it.ty))).collect());
-        return READ_FIELDS.map(|it| Column::named(it).read_as(row.clone())).into();
+        let event = READ_FIELDS.map(|it| Column::named(it).read_as(row.clone()));
+        // A tombstone has only its key.
+        let key = table.primary_key.iter().map(|&at| &table.columns[at].0);
+        let key = key.filter(|it| !READ_FIELDS.iter().any(|name| is_same_name(name, &it.name)));
+        return event.into_iter().chain(key.map(column)).collect();
     }
-    let column = |it: &Field| Column::named(&it.name).in_any_case().read_as(reading(it.ty));
     let is_wanted =
         |name: &&str| !table.describes_change_events() && fields.clone().all(|it| it.name != *name);
     let telling = TELLING_FIELDS.into_iter().filter(is_wanted).map(Column::named);

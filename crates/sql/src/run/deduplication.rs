@@ -5,6 +5,7 @@
 use tagline_stream::{Either, Novelty, Once, Out, Process, Stream, Table, Time, Timers};
 
 use super::input::KeyedRows;
+use super::positions::Positions;
 use super::rejects::Rejected;
 use crate::value::{GroupKey, PackedRow, Row, Value};
 
@@ -13,14 +14,21 @@ const TOO_OLD: &str = "the row may be a duplicate, since its time is older than 
 type Judged = Either<Row, Rejected>;
 
 /// Its own rows have `width` columns, of which the last is their number.
-pub(super) fn run(rows: KeyedRows, time_key: usize, width: usize, name: &str) -> Stream<Judged> {
+pub(super) fn run(
+    rows: KeyedRows,
+    time_key: usize,
+    width: usize,
+    keeps_positions: bool,
+    name: &str,
+) -> Stream<Judged> {
     let judged = rows.ahead().process(|state| {
         state.divide_by_key();
         let seen = state.archived_once(name);
         let (waiting, timers) = state.in_transit(|state| {
             (state.table(&format!("{name} waiting")), state.timers(&format!("{name} waits")))
         });
-        Deduplication { time_key, width, seen, waiting, timers }
+        let positions = Positions::new(state, keeps_positions);
+        Deduplication { time_key, width, seen, waiting, timers, positions }
     });
     judged.unordered()
 }
@@ -32,6 +40,7 @@ struct Deduplication {
     /// The earliest row of each key that has not given one yet.
     waiting: Table<GroupKey, (Time, PackedRow)>,
     timers: Timers<GroupKey>,
+    positions: Positions,
 }
 
 impl Deduplication {
@@ -42,9 +51,9 @@ impl Deduplication {
         time
     }
 
-    fn wait(&mut self, key: &GroupKey, row: PackedRow, logged: Time) {
-        self.waiting.insert(key, (logged, row));
-        self.timers.set(key, logged + 1);
+    fn wait(&mut self, key: &GroupKey, row: PackedRow, out: &Out<'_, Judged>) {
+        self.waiting.insert(key, (out.time(), self.positions.attach(row, out)));
+        self.timers.set(key, out.time() + 1);
     }
 }
 
@@ -65,14 +74,14 @@ impl Process for Deduplication {
         let (logged, time) = (out.time(), self.time_of(key));
         if let Some(first) = self.waiting.get(key).map(|it| it.0) {
             if logged < first {
-                self.wait(key, row, logged);
+                self.wait(key, row, out);
             }
             return;
         }
         match self.seen.check(key, time) {
             Novelty::New => {
                 self.seen.insert(key, time, logged);
-                self.wait(key, row, logged);
+                self.wait(key, row, out);
             }
             Novelty::Seen => {}
             Novelty::TooOld => {
@@ -84,7 +93,8 @@ impl Process for Deduplication {
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Judged>) {
         let Some(mut row) = self.waiting.get(key).map(|it| it.1.unpack(self.width)) else { return };
         self.waiting.remove(key);
+        let position = Positions::detach(&mut row, self.width - 1);
         row.push(Value::Integer(1));
-        out.emit(Either::Left(row));
+        out.emit_from(position, out.time(), Either::Left(row));
     }
 }

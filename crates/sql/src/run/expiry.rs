@@ -1,14 +1,15 @@
 //! Letting state go once it has not been written for the job's `table.exec.state.ttl`.
 //!
-//! The time is the rows' own, which is when they were logged. A process that has timers takes its events in an order
-//! that depends only on the log, so a replay lets the same state go between the same events. That order is only roughly
-//! by time, so each event first asks what has expired by its own time.
+//! Only the watermark lets state go, so a row that is dated ahead, or is taken before older ones, wipes nothing. A process
+//! that has timers takes its events in an order that depends only on the log, so a replay lets the same state go between
+//! the same events. Rows that are timed by the log bring a watermark of the millisecond before their own.
 //!
-//! Nothing is retracted when it expires. Three rules keep the operators in agreement all the same:
+//! Nothing is retracted when it expires, and [`Plan::check_needs`](crate::plan::Plan::check_needs) refuses a query in which
+//! that could count a row twice. Three rules keep the operators in agreement all the same:
 //!
 //! - An operator retracts only what it has given. It records what that is wherever expiry would change the answer.
 //! - When it renews state from which it could retract a row, it gives that row again. So the next one keeps it as long.
-//! - It passes over the retraction of a row that it has forgotten, which can still come because the order is rough.
+//! - It passes over the retraction of a row that it has forgotten, which can still come if the two go by event time.
 
 use tagline_stream::{Data, Key, Out, SortedLists, State, Table, Time, Timers};
 
@@ -21,6 +22,25 @@ const ROWS_AT_ONCE: usize = 64;
 /// The time for which the timer that is being handled was set.
 pub(super) fn timer_time<T>(out: &Out<'_, T>) -> Time {
     out.time().saturating_add(1)
+}
+
+/// The time by which state expires for the event that is being handled: its own, as far as the watermark vouches for that.
+#[inline]
+pub(super) fn reached<T>(out: &Out<'_, T>) -> Time {
+    let watermark = out.watermark();
+    out.time().clamp(watermark, watermark.saturating_add(1))
+}
+
+/// Timers that fire at once if they were set while the time to live was longer.
+fn expiry_timers<K: Key>(state: &mut State<K>, name: &str, ttl: Time) -> Timers<K> {
+    let mut timers = state.timers(name);
+    timers.keep_within(reach(ttl));
+    timers
+}
+
+/// How far beyond the watermark a timer is set at most. That of a row which is further ahead fires early, and is set again.
+fn reach(ttl: Time) -> Time {
+    ttl.saturating_add(1)
 }
 
 /// When each key was last written.
@@ -38,7 +58,7 @@ impl<K: Key> KeyExpiry<K> {
         Self(ttl.map(|ttl| KeyTimes {
             ttl,
             written: state.table(&format!("{name} last written")),
-            timers: state.timers(&format!("{name} expiries")),
+            timers: expiry_timers(state, &format!("{name} expiries"), ttl),
         }))
     }
 
@@ -52,7 +72,7 @@ impl<K: Key> KeyExpiry<K> {
         let Some(KeyTimes { ttl, written, timers }) = &mut self.0 else { return false };
         let before = written.get(key).map(|it| *it);
         if before.is_none() {
-            timers.set(key, now.saturating_add(*ttl));
+            timers.set(key, now.saturating_add(*ttl).min(timers.latest()));
         }
         if before < Some(now) {
             written.insert(key, now);
@@ -74,7 +94,7 @@ impl<K: Key> KeyExpiry<K> {
         if let Some(KeyTimes { ttl, written, timers }) = &mut self.0
             && let Some(time) = written.get(key)
         {
-            timers.set(key, time.saturating_add(*ttl));
+            timers.set(key, time.saturating_add(*ttl).min(timers.latest()));
         }
         expires
     }
@@ -112,7 +132,7 @@ impl<K: Key, R: Data + Clone + Ord> RowExpiry<K, R> {
                 rows,
                 queue: state.sorted_lists(&format!("{name} oldest rows")),
                 set_for: state.table(&format!("{name} next expiry")),
-                timers: state.timers(&format!("{name} rows' expiries")),
+                timers: expiry_timers(state, &format!("{name} rows' expiries"), ttl),
             }
         }))
     }
@@ -144,7 +164,8 @@ impl<K: Key, R: Data + Clone + Ord> RowExpiry<K, R> {
     /// The same for any timer of the process. If there are many, it sets another.
     pub fn expire_at_timer(&mut self, key: &K, now: Time) -> Vec<(R, usize)> {
         let Some(times) = &mut self.0 else { return Vec::new() };
-        if times.set_for.get(key).is_none_or(|it| *it > now) {
+        let is_still_set = |time: Time| time > now && time <= now.saturating_add(reach(times.ttl));
+        if times.set_for.get(key).is_none_or(|it| is_still_set(*it)) {
             return Vec::new();
         }
         let expired = times.expire(key, now, ROWS_AT_ONCE);
@@ -158,6 +179,7 @@ impl<K: Key, R: Data + Clone + Ord> RowExpiry<K, R> {
 
 impl<K: Key, R: Data + Clone + Ord> RowTimes<K, R> {
     fn set_timer(&mut self, key: &K, time: Time) {
+        let time = time.min(self.timers.latest());
         self.set_for.insert(key, time);
         self.timers.set(key, time);
     }

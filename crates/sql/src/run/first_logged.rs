@@ -2,20 +2,28 @@
 
 use tagline_stream::{Out, Process, SortedLists, Table, Time, Timers};
 
-use super::expiry::{KeyExpiry, Ttl};
+use super::expiry::{KeyExpiry, Ttl, reached};
 use super::flow::Flow;
 use super::input::KeyedRows;
+use super::positions::Positions;
 use crate::value::{GroupKey, PackedRow, Row, Value};
 
 /// Its own rows have `width` columns, of which the last is their number.
-pub(super) fn run(rows: KeyedRows, limit: usize, width: usize, ttl: Ttl, name: &str) -> Flow {
+pub(super) fn run(
+    rows: KeyedRows,
+    limit: usize,
+    width: usize,
+    (ttl, keeps_positions): (Ttl, bool),
+    name: &str,
+) -> Flow {
     let first = rows.ahead().process(|state| {
         state.divide_by_key();
         let (given, expiry) = (state.table(name), KeyExpiry::new(state, name, ttl));
         let (waiting, timers) = state.in_transit(|state| {
             (state.sorted_lists(&format!("{name} waiting")), state.timers(&format!("{name} waits")))
         });
-        FirstLogged { limit, width, given, expiry, waiting, timers }
+        let positions = Positions::new(state, keeps_positions);
+        FirstLogged { limit, width, given, expiry, waiting, timers, positions }
     });
     Flow::Rows(first.unordered())
 }
@@ -29,6 +37,7 @@ struct FirstLogged {
     /// The earliest of its other rows, as many as it may still give.
     waiting: SortedLists<GroupKey, (Time, PackedRow)>,
     timers: Timers<GroupKey>,
+    positions: Positions,
 }
 
 impl Process for FirstLogged {
@@ -41,10 +50,11 @@ impl Process for FirstLogged {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, row): Self::In, out: &mut Out<'_, Row>) {
-        if self.expiry.expires(key, out.time()) {
+        if self.expiry.expires(key, reached(out)) {
             self.given.remove(key);
         }
         let (left, time) = (self.limit - self.given.get(key).map_or(0, |it| *it), out.time());
+        let row = self.positions.attach(row, out);
         if left > 0
             && self.waiting.insert_among_first(key, left, (time, row), |it, new| it.0 <= new.0)
         {
@@ -63,8 +73,9 @@ impl Process for FirstLogged {
             let (mut number, mut row) = (self.given.entry(key), row.unpack(self.width));
             self.expiry.touch(key, time);
             *number += 1;
+            let position = Positions::detach(&mut row, self.width - 1);
             row.push(Value::Integer(*number as i64));
-            out.emit(row);
+            out.emit_from(position, now, row);
         }
         if self.expiry.expires_at_timer(key, now + 1) {
             self.given.remove(key);

@@ -37,7 +37,8 @@ pub(super) fn identify(plan: &Plan, root: &Node, choices: &Choices) -> JobIdenti
     let Plan {
         root: _,
         sink: table,
-        rekeys_in_order,
+        rekeys_in_order: _,
+        has_proved_upserts: _,
         expires,
         rejects: _,
         closes_sessions_at_once: _,
@@ -51,7 +52,8 @@ pub(super) fn identify(plan: &Plan, root: &Node, choices: &Choices) -> JobIdenti
         // The sink itself then takes retractions.
         let changes = finder.add_changes(&traced, &later, &mut last);
         let identity = &mut last.identity;
-        identity.essence = digest((changes, shown, &table.columns, rekeys_in_order)).to_string();
+        identity.essence =
+            digest((changes, shown, &table.columns, plan.orders_rekeyed_rows())).to_string();
         identity.names.extend([&table.stream, hidden_rows::NAME, rekey::NAME].map(String::from));
         identity.label += ", and ";
         identity
@@ -61,7 +63,7 @@ pub(super) fn identify(plan: &Plan, root: &Node, choices: &Choices) -> JobIdenti
             last.feed.stream_numbers = root.tables().flat_map(stream_number).collect();
         }
         let identity = &mut last.identity;
-        identity.essence = shown.to_string();
+        identity.essence = digest((shown, plan.misplaces_upserts())).to_string();
         identity.names = [&table.stream, sink::ARRIVALS].map(String::from).into();
         identity
     };

@@ -11,8 +11,9 @@ use super::conversion::{Era, Switch};
 use super::flow::{Change, Changes, Flow};
 use super::join_conversion::tell_eras_by_keys;
 use super::rejects::Rejects;
+use crate::plan::UpsertKey;
 use crate::value::json::{Field, RowWriter};
-use crate::value::{Fault, GroupKey, PackedRow, Row, Type, Value};
+use crate::value::{Fault, GroupKey, PackedRow, Row, Value};
 
 pub(super) struct Input {
     pub flow: Flow,
@@ -71,7 +72,7 @@ impl KeySplitter {
 
     /// One whose keys go to the same tasks as those of the records that have these parts of them as their key.
     pub fn like_records(parts: &[(usize, Field)]) -> Self {
-        let is_alike = matches!(parts, [(_, Field { ty: Type::Integer(_) | Type::Text, .. })]);
+        let is_alike = UpsertKey::is_spelled_like_its_values(parts);
         Self {
             writer: (!is_alike).then(|| RowWriter::new(parts.to_vec())),
             ..Self::new(parts.len())

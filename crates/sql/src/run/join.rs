@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{AsOf, Either, Keyed, Out, Process, Stream, Time, Unfinished, VersionedTable};
 
 use super::conversion::{ByEra, Conversion, Era, Switch};
-use super::expiry::{RowExpiry, Ttl, timer_time};
+use super::expiry::{RowExpiry, Ttl, reached, timer_time};
 use super::flow::{Change, Changes, Flow};
 use super::input::{KeyedRows, KeyedUpdate, Update};
 use super::join_conversion::{KeyConversion, era_told_by};
@@ -242,8 +242,6 @@ impl Joining {
     /// it only renews. A pair lasts no longer than its left row, so it is enough that this gives it again.
     #[inline]
     fn admit(&mut self, key: &GroupKey, side: usize, update: Update, now: Time) -> Option<Update> {
-        let expired = self.expiry.expire(key, now);
-        self.forget(key, expired);
         let is_repeat =
             self.has_growing_set && side == 1 && !self.pairer.sides[1].rows.numbers(key).is_empty();
         if !is_repeat && (!self.expiry.is_on() || key.has_null()) {
@@ -282,6 +280,8 @@ impl Process for Joining {
             Either::Left(changes) => (0, changes),
             Either::Right(changes) => (1, changes),
         };
+        let expired = self.expiry.expire(key, reached(out));
+        self.forget(key, expired);
         let Some(update) = self.admit(key, side, update, out.time()) else { return };
         self.pairer.era = match self.converting.is_some() && key.has_null() {
             true if self.retracts[side] => era_told_by(key, self.keys),

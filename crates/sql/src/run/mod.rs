@@ -25,10 +25,12 @@ mod join;
 mod join_conversion;
 mod kept_rows;
 mod large_sum;
+mod last_logged;
 mod lookup_key;
 mod over;
 mod pending;
 mod places;
+mod positions;
 mod reader;
 mod rejects;
 mod rekey;
@@ -42,7 +44,7 @@ mod window;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_stream::{Definition, Job, Sink, millis};
+use tagline_stream::{Definition, Job, Sink, Time, millis};
 
 pub use lookup_key::ResultKey;
 pub(crate) use scan::{BATCH_PARAM, END_HEADER};
@@ -57,7 +59,8 @@ use self::rejects::Rejects;
 use self::scan::Scans;
 use crate::expr::Expr;
 use crate::plan::{
-    CONVERT_PARAM, Correction, Join, Lookup, Node, Operator, Plan, StoredPlan, UpsertKey, Version,
+    CONVERT_PARAM, Correction, Join, Lookup, Node, Operator, Plan, Provenance, StoredPlan,
+    UpsertKey, Version,
 };
 
 /// The parameter that has a job's plan.
@@ -108,7 +111,8 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     let ttl = plan.expires.then(|| {
         let ttl = job.duration(TTL_PARAM, DEFAULT_HORIZON);
         job.adjustable(TTL_PARAM);
-        millis(ttl).max(1)
+        // As for the setting, zero means for ever.
+        Some(millis(ttl)).filter(|&it| it > 0).unwrap_or(Time::MAX)
     });
     job.param(QUERY_PARAM, String::new());
     job.adjustable(QUERY_PARAM);
@@ -119,7 +123,7 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     let switch = correction.map_or(Switch::Off, |it| switch_for(job, it));
     let roots = [&plan.root, correction.map_or(&plan.root, |it| &it.root)].map(|root| {
         let mut root = root.clone();
-        if plan.upserts_records() || plan.rekeys_in_order {
+        if plan.upserts_records() || plan.orders_rekeyed_rows() {
             root.append_arrival(&mut 0);
         }
         root.append_places(version.unwrap_or_default());
@@ -127,7 +131,8 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     });
     let roots = Rc::new(roots);
     let scans = Scans::new(job, (&plan, ttl), roots.each_ref(), &switch, can_end, reads_schemas);
-    let needs = Needs { is_on_time: false, eras: correction.is_some_and(|it| it.rewrites_upserts) };
+    let eras = correction.is_some_and(|it| it.rewrites_upserts);
+    let needs = Needs { is_on_time: false, eras, positions: false, copies: 1 };
     let mut builder = Builder { scans, rejects, switch, ttl, choices: Choices::default() };
     let result = builder.input(roots.each_ref(), needs, plan.upsert_key());
     let plan = Rc::new(plan);
@@ -155,6 +160,10 @@ struct Needs {
     is_on_time: bool,
     /// They must be [converted](conversion), because a function on their way to the next state has been corrected.
     eras: bool,
+    /// They must keep their records' [positions](positions), because a lookup goes by those.
+    positions: bool,
+    /// How many copies of each of them windows make before the next operator with state.
+    copies: usize,
 }
 
 struct Builder {
@@ -208,11 +217,19 @@ impl Builder {
             self.choices.record_keys = Some((nodes[0], format!("{parts:?}")));
         }
         let ttl = self.ttl.filter(|_| node.can_expire());
-        let mut input = |at: usize| {
-            let needs =
-                Needs { is_on_time: needs.is_on_time || closes, eras: converts && passes(at) };
-            self.input(nodes.map(|it| &it.inputs[at]), needs, None)
+        let positions = matches!(node.operator, Operator::Lookup(_))
+            || needs.positions && node.provenance() < Provenance::Combined;
+        let copies = match node.is_stateless() {
+            true => needs.copies.saturating_mul(node.operator.overlap()),
+            false => 1,
         };
+        let needs_of = |at: usize| Needs {
+            is_on_time: needs.is_on_time || closes,
+            eras: converts && passes(at),
+            positions,
+            copies,
+        };
+        let mut input = |at: usize| self.input(nodes.map(|it| &it.inputs[at]), needs_of(at), None);
         let Node { keys, width, .. } = *node;
         let takes_retractions = node.inputs.iter().any(Node::is_updating);
         let mode = ChangeMode { takes_retractions, gives_upserts: upsert.is_some(), ttl };
@@ -225,13 +242,18 @@ impl Builder {
             }
             Operator::Union => return input(0).into_flow().merge(input(1).into_flow()),
             Operator::AssignWindows { size_ms, slide_ms } => {
-                return window::assign(input(0).into_flow(), size_ms, slide_ms);
+                return window::assign(unnest::for_windows(input(0), node), size_ms, slide_ms);
             }
-            Operator::AssignCalendar(it) => return calendar::assign(input(0).into_flow(), it),
-            Operator::Unnest(it) => return unnest::run(input(0), it, width),
+            Operator::AssignCalendar(it) => {
+                return calendar::assign(unnest::for_windows(input(0), node), it);
+            }
+            Operator::Unnest(_) => {
+                let (chain, first) = unnest::Chain::ending_in(nodes, copies, &self.switch);
+                return chain.run(self.input(first, needs_of(0), None));
+            }
             Operator::Over(it) => {
                 let rows = input(0).keyed_rows(keys);
-                return over::run(rows, it, width, ttl, &self.scans.next_name());
+                return over::run(rows, it, width, (ttl, positions), &self.scans.next_name());
             }
             Operator::WindowAggregate(windows, aggregates) => {
                 let rows = input(0).keyed_rows(keys);
@@ -280,7 +302,7 @@ impl Builder {
             }
             Operator::TopN(top) if let Some(time_key) = top.deduplicated_time() => {
                 let (rows, name) = (input(0).keyed_rows(keys), self.scans.next_name());
-                let judged = deduplication::run(rows, time_key, width, &name);
+                let judged = deduplication::run(rows, time_key, width, positions, &name);
                 return Flow::Rows(self.rejects.divert(judged));
             }
             Operator::TopN(top) if top.waits_for_log => {
@@ -288,7 +310,7 @@ impl Builder {
                     input(0).keyed_rows(keys),
                     top.limit,
                     width,
-                    ttl,
+                    (ttl, positions),
                     &self.scans.next_name(),
                 );
             }

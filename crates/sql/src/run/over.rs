@@ -9,6 +9,7 @@ use super::expiry::{KeyExpiry, Ttl};
 use super::flow::Flow;
 use super::groups::{Accumulating, Group};
 use super::input::KeyedRows;
+use super::positions::Positions;
 use crate::plan::{Frame, Over, OverFunction};
 use crate::value::{GroupKey, PackedRow, Row, Value};
 
@@ -16,7 +17,13 @@ use crate::value::{GroupKey, PackedRow, Row, Value};
 const STEPS_AT_ONCE: usize = 32;
 
 /// Its own rows have `width` columns.
-pub(super) fn run(rows: KeyedRows, over: Over, width: usize, ttl: Ttl, name: &str) -> Flow {
+pub(super) fn run(
+    rows: KeyedRows,
+    over: Over,
+    width: usize,
+    (ttl, keeps_positions): (Ttl, bool),
+    name: &str,
+) -> Flow {
     let (mut aggregates, mut aggregated, mut lags) = (Vec::new(), Vec::new(), Vec::new());
     for (column, function) in over.functions {
         match function {
@@ -50,6 +57,7 @@ pub(super) fn run(rows: KeyedRows, over: Over, width: usize, ttl: Ttl, name: &st
             ends: state.timers(&format!("{name} ends")),
             earlier: state.queues(&format!("{name} earlier")),
             expiry: KeyExpiry::new(state, name, ttl),
+            positions: Positions::new(state, keeps_positions),
         }
     });
     Flow::Rows(results.unordered())
@@ -77,6 +85,7 @@ struct Framing {
     /// The arguments of `LAG` in the last rows.
     earlier: Queues<GroupKey, PackedRow>,
     expiry: KeyExpiry<GroupKey>,
+    positions: Positions,
 }
 
 impl Framing {
@@ -97,7 +106,8 @@ impl Framing {
             self.enter_frame(key, &row);
             self.peers.push(key, row);
         } else if let Some((time, row)) = self.peers.pop_if(key, |_| true) {
-            out.emit_at(time, self.complete(key, &row));
+            let mut row = self.complete(key, &row);
+            out.emit_from(Positions::detach(&mut row, self.width), time, row);
         } else {
             return false;
         }
@@ -175,6 +185,7 @@ impl Process for Framing {
     type Out = Row;
 
     fn on_event(&mut self, key: &GroupKey, (_, row): Self::In, out: &mut Out<'_, Row>) {
+        let row = self.positions.attach(row, out);
         self.waiting.insert(key, (out.time(), row), |it, new| it.0 <= new.0);
         self.timers.set(key, out.time() + 1);
     }

@@ -65,12 +65,12 @@ impl RowReader {
         &self,
         message: &Message<'_>,
     ) -> Result<(GroupKey, Option<(Row, Time)>), Fault> {
-        // The other columns of an old row may be null, whatever the table says.
+        // The other columns of an old row may hold anything, whatever the table says.
         let key_in = |json: &str| {
             let plain =
                 self.decode_envelope(&Message { value: Some(json.as_bytes()), ..*message })?;
             let json = Unframed::new(plain.as_deref().unwrap_or(json).as_bytes()).json();
-            let row = self.read_fully(str::from_utf8(json).map_err(|it| it.to_string())?)?;
+            let row = self.read_key_columns(str::from_utf8(json).map_err(|it| it.to_string())?)?;
             let has_key = self.table.primary_key.iter().all(|&at| !row[at].is_null());
             Ok::<_, Fault>(has_key.then(|| self.key_of(&row)))
         };
@@ -157,8 +157,17 @@ impl RowReader {
         }
     }
 
-    /// A name in another case fills a column only if no field has that column's very name.
     fn read_fully(&self, json: &str) -> Result<Row, Fault> {
+        self.read_some(json, |_| true)
+    }
+
+    /// A row that has only its primary key, so that no other column can keep it from being deleted.
+    fn read_key_columns(&self, json: &str) -> Result<Row, Fault> {
+        self.read_some(json, |at| self.table.primary_key.contains(&at))
+    }
+
+    /// A name in another case fills a column only if no field has that column's very name.
+    fn read_some(&self, json: &str, is_wanted: impl Fn(usize) -> bool) -> Result<Row, Fault> {
         let columns = &self.table.columns;
         // For each column, a field's value and whether that field has its very name.
         let mut chosen = vec![(None, false); columns.len()];
@@ -180,8 +189,8 @@ impl RowReader {
         if self.rejects_change_events && !is_telling.contains(&false) {
             return Err(UNDECLARED.into());
         }
-        let values = columns.iter().zip(chosen).map(|it| match it {
-            ((field, Origin::Field), (Some(value), _)) => field.read(value),
+        let values = columns.iter().zip(chosen).enumerate().map(|(at, it)| match it {
+            ((field, Origin::Field), (Some(value), _)) if is_wanted(at) => field.read(value),
             _ => Ok(Value::Null),
         });
         values.collect()
@@ -295,7 +304,8 @@ impl RowReader {
                 KeyValue::Json(json) | KeyValue::TextOrJson(json) => field.read(json)?,
             };
         } else {
-            row = self.read_fully(str::from_utf8(json).map_err(|error| error.to_string())?)?;
+            row =
+                self.read_key_columns(str::from_utf8(json).map_err(|error| error.to_string())?)?;
         }
         primary_key.iter().try_for_each(|&at| columns[at].0.check(&row[at]))?;
         Ok(self.key_of(&row))

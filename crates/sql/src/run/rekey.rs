@@ -3,7 +3,7 @@
 use smol_str::SmolStr;
 use tagline_stream::{Out, Process, SortedLists, Stream, Time};
 
-use super::expiry::{RowExpiry, Ttl, timer_time};
+use super::expiry::{RowExpiry, Ttl, reached, timer_time};
 use super::flow::{Change, Changes};
 use super::input::{Input, by_key};
 use super::sink::{Encoder, Shown, Upsert};
@@ -76,7 +76,7 @@ impl Process for Rekeyed {
 
     fn on_event(&mut self, key: &SmolStr, (_, changes): Self::In, out: &mut Out<'_, Upsert>) {
         let (now, mut may_be_forgotten) = (out.time(), false);
-        let expired = self.expiry.expire(key, now);
+        let expired = self.expiry.expire(key, reached(out));
         self.forget(key, expired);
         for Change { row, weight, .. } in changes {
             if !self.expiry.admit(key, || row.clone(), weight, now) {

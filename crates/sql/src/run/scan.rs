@@ -10,7 +10,7 @@ use tagline_stream::{
 use super::arrival::Arrival;
 use super::binary;
 use super::conversion::{Conversion, Era, Switch, convert_row};
-use super::expiry::{KeyExpiry, Ttl, timer_time};
+use super::expiry::{KeyExpiry, Ttl, reached, timer_time};
 use super::flow::{Changes, Flow, replacement};
 use super::reader::RowReader;
 use super::rejects::{Rejected, Rejects};
@@ -150,7 +150,12 @@ impl Timing {
         let is_appended = table.primary_key.is_empty();
         if self.is_batch {
             return source.lateness(BATCH_LATENESS);
-        } else if self.is_timed_by_log {
+        }
+        // State expires by the watermark, which must then not be as old as the partition's last row.
+        let has_log_times = self.is_timed_by_log || table.watermark.is_none();
+        let source =
+            if self.ttl.is_some() && has_log_times { source.in_order_of_logging() } else { source };
+        if self.is_timed_by_log {
             return source.idle_timeout(Duration::ZERO);
         }
         let source = source.lateness(lateness(table));
@@ -223,10 +228,12 @@ fn decode_with_arrival(
 
 fn decode_upsert(reader: &RowReader, message: &Message<'_>) -> Result<(Upsert, Time), Fault> {
     let ((key, row), time) = match message.value {
-        _ if reader.is_debezium() => reader.read_change(message).map(|(key, new)| match new {
-            Some((row, time)) => ((key, Some(PackedRow::new(&row))), time),
-            None => ((key, None), message.logged),
-        }),
+        Some(_) if reader.is_debezium() => {
+            reader.read_change(message).map(|(key, new)| match new {
+                Some((row, time)) => ((key, Some(PackedRow::new(&row))), time),
+                None => ((key, None), message.logged),
+            })
+        }
         Some(_) => reader
             .read(message)
             .map(|(row, time)| ((reader.key_of(&row), Some(PackedRow::new(&row))), time)),
@@ -251,8 +258,10 @@ fn decoder<T>(
         {
             return Ok(Decoded::Heartbeat(Time::MAX));
         } else if message.value.is_none() && reader.is_debezium() {
-            // It is only for compaction, and follows the event that has deleted the row.
-            return Ok(Decoded::Heartbeat(Time::MIN));
+            // It follows the event that has deleted its row, which compaction may have removed. Its key may be any.
+            let deletion =
+                decode(&reader, message).map(|(event, time)| Decoded::Event(event, time));
+            return Ok(deletion.unwrap_or(Decoded::Heartbeat(Time::MIN)));
         }
         decode(&reader, message).map(|(event, time)| Decoded::Event(event, time))
     }
@@ -282,7 +291,7 @@ impl Process for Latest {
         ((_, mut new), arrival): Self::In,
         out: &mut Out<'_, Changes>,
     ) {
-        if self.expiry.expires(key, out.time()) {
+        if self.expiry.expires(key, reached(out)) {
             self.rows.remove(key);
         }
         let mut last = self.rows.entry(key);

@@ -11,10 +11,11 @@ use super::arrival::Arrival;
 use super::binary::{self, Formats};
 use super::calculation::Calculation;
 use super::conversion::Era;
-use super::expiry::{KeyExpiry, RowExpiry, Ttl, timer_time};
+use super::expiry::{KeyExpiry, RowExpiry, Ttl, reached, timer_time};
 use super::flow::{Change, Changes, Flow};
 use super::hidden_rows::HiddenRows;
 use super::input::{Input, by_key};
+use super::last_logged;
 use super::pending::Pending;
 use super::rejects::Rejected;
 use super::rekey;
@@ -70,8 +71,11 @@ pub(super) fn write(result: Input, plan: &Plan, formats: Formats, ttl: Ttl) {
                 )
             }
         }
-        None if plan.upserts_records() => show_last_logged(result, encoder, stream, ttl),
-        None if plan.rekeys_in_order => rekey::show(result, encoder, stream, ttl),
+        None if plan.upserts_records() => match plan.root.has_rows_in_order() {
+            true => last_logged::show::<Arrival>(result, encoder, stream, ttl),
+            false => last_logged::show::<(Arrival, i64)>(result, encoder, stream, ttl),
+        },
+        None if plan.orders_rekeyed_rows() => rekey::show(result, encoder, stream, ttl),
         None => match result.convert(move |row| Ok((encoder.key(row)?, encoder.value(row)?))) {
             Flow::Rows(records) => show(records.map(|(key, json)| (key, Some(json))), stream, ttl),
             Flow::Changes(changes) => by_key(changes, String::len)
@@ -201,7 +205,7 @@ impl Process for LastOfTurn {
         let Ok(key) = key else {
             return self.upserter.encode(key, change).for_each(|it| out.emit(it));
         };
-        if self.expiry.expires(&key, out.time()) {
+        if self.expiry.expires(&key, reached(out)) {
             self.forget(&key, out);
         }
         if self.expiry.touch(&key, out.time()) {
@@ -299,7 +303,7 @@ impl Process for Shown {
     }
 
     fn on_event(&mut self, key: &SmolStr, upsert: Upsert, out: &mut Out<'_, Upsert>) {
-        if self.expiry.expires(key, out.time()) {
+        if self.expiry.expires(key, reached(out)) {
             self.rows.remove(key);
         }
         let may_be_forgotten = self.expiry.touch(key, out.time());
@@ -313,70 +317,6 @@ impl Process for Shown {
     fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {
         if self.expiry.expires_at_timer(key, timer_time(out)) {
             self.rows.remove(key);
-        }
-    }
-}
-
-/// As [`show`], for rows that end in their [`Arrival`]. Those of several partitions come in any order.
-fn show_last_logged(rows: Input, mut encoder: Encoder, stream: &str, ttl: Ttl) -> Stream<Upsert> {
-    let upserts = rows.convert(move |row| {
-        let [.., Value::Integer(partition), Value::Integer(logged)] = row[..] else {
-            unreachable!("the time has been appended")
-        };
-        Ok(((encoder.key(row)?, Some(encoder.value(row)?)), Arrival { partition, logged }))
-    });
-    upserts.into_rows().key_by(|((key, _), _)| key.clone()).ahead().process(|state| {
-        state.divide_by_key();
-        LastLogged {
-            shown: Shown::new(state, stream, None),
-            times: state.table(ARRIVALS).on_demand(),
-            expiry: KeyExpiry::new(state, stream, ttl),
-        }
-    })
-}
-
-struct LastLogged {
-    shown: Shown,
-    times: Table<SmolStr, Arrival>,
-    expiry: KeyExpiry<SmolStr>,
-}
-
-impl LastLogged {
-    fn forget(&mut self, key: &SmolStr) {
-        self.shown.set(key, None);
-        self.times.remove(key);
-    }
-}
-
-impl Process for LastLogged {
-    type Key = SmolStr;
-    type In = (Upsert, Arrival);
-    type Out = Upsert;
-
-    fn prefetch(&mut self, key: &SmolStr, _: &Self::In) {
-        self.prefetch_timer(key);
-    }
-
-    fn prefetch_timer(&mut self, key: &SmolStr) {
-        self.shown.rows.prefetch(key);
-        self.times.prefetch(key);
-    }
-
-    fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {
-        if self.expiry.expires_at_timer(key, timer_time(out)) {
-            self.forget(key);
-        }
-    }
-
-    fn on_event(&mut self, key: &SmolStr, (upsert, arrival): Self::In, out: &mut Out<'_, Upsert>) {
-        if self.expiry.expires(key, out.time()) {
-            self.forget(key);
-        }
-        self.expiry.touch(key, out.time());
-        let mut last = self.times.entry(key);
-        if arrival.replaces(*last) {
-            *last = arrival;
-            self.shown.on_event(key, upsert, out);
         }
     }
 }
@@ -420,7 +360,7 @@ impl Process for Newest {
 
     fn on_event(&mut self, key: &SmolStr, (_, mut changes): Self::In, out: &mut Out<'_, Upsert>) {
         let (now, count) = (out.time(), changes.len());
-        let expired = self.expiry.expire(key, now);
+        let expired = self.expiry.expire(key, reached(out));
         self.forget(key, expired);
         changes.retain(|it| self.expiry.admit(key, || it.row.clone(), it.weight, now));
         let (may_be_forgotten, newest) = (changes.len() < count, self.apply(key, changes));

@@ -7,7 +7,7 @@ use std::iter::{repeat, repeat_n};
 use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table, Time, Timers};
 
 use super::conversion::{Conversion, Era, Switch};
-use super::expiry::{KeyExpiry, RowExpiry, timer_time};
+use super::expiry::{KeyExpiry, RowExpiry, reached, timer_time};
 use super::flow::{Change, ChangeMode, Changes};
 use super::given_rows::GivenRows;
 use super::input::{KeyedUpdate, Update};
@@ -162,7 +162,7 @@ impl Process for First {
     }
 
     fn on_event(&mut self, key: &GroupKey, (_, update): Self::In, out: &mut Out<'_, Changes>) {
-        if self.expiry.expires(key, out.time()) {
+        if self.expiry.expires(key, reached(out)) {
             self.rows.remove(key);
         }
         self.rules.era = self.conversion.era(key, || self.rows.get(key).is_some());
@@ -244,7 +244,7 @@ impl Process for Ranking {
     fn on_event(&mut self, key: &GroupKey, (_, mut update): Self::In, out: &mut Out<'_, Changes>) {
         let now = out.time();
         let (has_expired, expired_rows) =
-            (self.expiry.expires(key, now), self.row_expiry.expire(key, now));
+            (self.expiry.expires(key, reached(out)), self.row_expiry.expire(key, reached(out)));
         self.forget(key, has_expired, expired_rows);
         let Self { rules, rows, closings, expiry, row_expiry, given, pending, conversion } = self;
         rules.era = conversion.era(key, || !rows.first(key, 1).is_empty());

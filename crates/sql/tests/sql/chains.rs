@@ -184,11 +184,13 @@ fn windows_over_a_job_without_event_time_are_whole_through_crashes_and_rescales(
     }
 }
 
-const RELAYS: [&str; 3] = [
+const RELAYS: [&str; 4] = [
     "INSERT INTO relayed SELECT shop, ts FROM seconds WHERE n >= 0",
     "INSERT INTO relayed SELECT DISTINCT shop, ts FROM seconds",
     "INSERT INTO relayed SELECT shop, ts FROM
      (SELECT *, ROW_NUMBER() OVER (PARTITION BY shop, ts ORDER BY arrival) AS r FROM seconds) WHERE r = 1",
+    "CREATE TABLE shops (shop INT PRIMARY KEY); INSERT INTO relayed SELECT c.shop, ts FROM seconds c
+     LEFT JOIN shops FOR SYSTEM_TIME AS OF c.arrival AS s ON s.shop = c.shop",
 ];
 
 const RELAYED_COUNTS: &str = "INSERT INTO fives SELECT COUNT(*)
@@ -237,9 +239,10 @@ fn pass_backlog_on(
 
 #[test]
 fn a_job_without_event_time_keeps_the_backlog_of_its_input_from_making_rows_late() {
-    for seed in 0..12 {
+    for seed in 0..16 {
         let choice = seed as usize;
-        let mut jobs = chain(FIRSTS[choice % 2], RELAYS[choice % 3], [12, 3][choice / 6]);
+        let relay = RELAYS[if choice < 12 { choice % 3 } else { 3 }];
+        let mut jobs = chain(FIRSTS[choice % 2], relay, [12, 3, 12][choice / 6]);
         sell_live(&mut jobs[0], 0..42);
         assert_eq!(pass_backlog_on(jobs, seed, 1_000_000), [5 * SHOPS; 8], "seed {seed}");
     }
@@ -308,4 +311,56 @@ fn a_filter_whose_output_is_wider_than_its_input_holds_no_window_back() {
     let reader = Rehearsal::with(SQL, &spec(&format!("{tables} {RELAYED_COUNTS}"))).unwrap();
     sell_live(&mut first, 0..42);
     assert_eq!(pass_backlog_on([first, relay, reader], 0, 1_000_000), [5 * SHOPS; 8]);
+}
+
+#[test]
+fn a_narrow_filter_of_producers_rows_holds_no_window_back_and_makes_no_row_late() {
+    let tables = "CREATE TABLE seconds (shop INT, s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0)); CREATE TABLE fives (n BIGINT);
+        CREATE TABLE relayed (shop INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts); SET 'partitions' = '4'; SET 'tasks' = '8';";
+    let filter = spec(&format!(
+        "{tables} SET 'tasks' = '4'; INSERT INTO relayed SELECT shop, ts FROM seconds WHERE shop >= 0"
+    ));
+    let mut filter = Rehearsal::over(&[("seconds", 2)], SQL, &filter).unwrap();
+    let mut reader = Rehearsal::with(SQL, &spec(&format!("{tables} {RELAYED_COUNTS}"))).unwrap();
+    // The second partition's producer is far behind the first's.
+    for (partition, expected) in [(0, vec![]), (1, vec![10; 4])] {
+        for second in 0..22 {
+            let sale = json!({"shop": 1, "s": second}).to_string();
+            filter.send_batch("seconds", partition, [(None, Some(sale.as_bytes()))]);
+            filter.pass_age(Duration::from_secs(1));
+            filter.idle(1);
+        }
+        reader.receive_from(&mut filter, "relayed");
+        reader.crash();
+        assert_eq!(reader.take::<Value>("fives-rejects").len(), 0);
+        let counts = reader.take::<Value>("fives").into_iter().map(|it| it["n"].as_i64().unwrap());
+        assert_eq!(Vec::from_iter(counts), expected);
+    }
+}
+
+#[test]
+fn windows_close_behind_a_copy_although_the_last_rows_of_its_backlog_are_old_ones() {
+    let [mut first, mut relay, mut reader] = chain(FIRSTS[0], RELAYS[0], 8);
+    for (round, (shop, seconds)) in (0..).zip([(1, 0..42), (2, 0..3)]) {
+        for second in seconds.chain([100]) {
+            let sale = json!({"shop": shop, "s": second}).to_string();
+            let partitions = (0..PARTITIONS).filter(|it| it % 2 == shop % 2);
+            partitions
+                .for_each(|it| first.send_batch("sales", it, [(None, Some(sale.as_bytes()))]));
+        }
+        first.run();
+        relay.set_log_time(1_000_000 + round);
+        relay.receive_from(&mut first, "seconds");
+    }
+    // A slow task of the first job writes its row last.
+    let old = json!({"shop": 2, "n": 1, "ts": "1970-01-01 00:00:00"}).to_string();
+    relay.set_log_time(1_000_002);
+    relay.set_announced(true);
+    relay.send_batch("seconds", 0, [(None, Some(old.as_bytes()))]);
+    for second in 1..20 {
+        pass_log_time(&mut relay, 1_000_000 + 1_000 * second);
+        relay.idle(1);
+    }
+    reader.receive_from(&mut relay, "relayed");
+    assert_eq!(reader.take::<Value>("fives").len(), 8);
 }

@@ -21,7 +21,7 @@ fn row(id: u32, name: &str) -> Value {
 }
 
 #[test]
-fn events_upsert_and_delete_rows_and_tombstones_change_nothing() {
+fn events_upsert_and_delete_rows_and_a_tombstone_with_another_key_changes_nothing() {
     let events = [
         event("r", Value::Null, row(1, "a")),
         event("c", Value::Null, row(2, "b")),
@@ -108,4 +108,25 @@ fn such_a_table_needs_a_key_and_cannot_be_written() {
         let error = Session::default().prepare(&sql).err().expect("it is refused").to_string();
         assert!(error.contains(cause), "{error}");
     }
+}
+
+#[test]
+fn a_tombstone_deletes_its_row_although_compaction_has_removed_the_event_before_it() {
+    let mut job = job(&format!(
+        "{TABLE} CREATE TABLE u (id INT PRIMARY KEY, name STRING); INSERT INTO u SELECT id, name FROM t"
+    ));
+    let events = [1, 2].map(|id| event("c", Value::Null, row(id, "a")).2);
+    job.send_batch("t", 0, events.iter().map(|it| (None, Some(it.as_bytes()))));
+    job.send_batch("t", 0, [(Some(&br#"{"id":1}"#[..]), None)]);
+    assert_eq!(contents(job.take_records("u")), [row(2, "a").to_string()]);
+}
+
+#[test]
+fn a_deletion_needs_only_the_key_of_its_old_row() {
+    let events = [
+        event("c", Value::Null, row(1, "a")),
+        event("c", Value::Null, row(2, "b")),
+        event("d", json!({"id": 1, "name": "", "born": ""}), Value::Null),
+    ];
+    assert_eq!(select(&format!("{TABLE} SELECT * FROM t"), &events), ["2|b|NULL"]);
 }

@@ -1,4 +1,6 @@
 //! Operators that pass retractions to each other while their state expires. Generated queries are held against plain loops.
+//!
+//! A sum of such rows is refused, so the tests of sums are of the jobs that earlier releases have started.
 
 use std::collections::BTreeMap;
 
@@ -7,7 +9,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tagline_stream::{Rehearsal, Scheduler};
 
-use crate::harness::{contents, cramped_job, job, pass_log_time};
+use crate::harness::{contents, cramped, job, pass_log_time, refusal, third_version_job};
 
 const TTL_SECONDS: i64 = 12;
 /// A row's `v` is this to the power of its `id`, so a sum's digits tell how often it has each row.
@@ -16,7 +18,8 @@ const IDS: i64 = 7;
 const KEYS: i64 = 4;
 const TABLES: &str = "SET 'table.exec.state.ttl' = '12 s'; SET 'partitions' = '3';
     CREATE TABLE facts (id BIGINT PRIMARY KEY, k BIGINT, v BIGINT); CREATE TABLE names (k BIGINT PRIMARY KEY, n BIGINT);
-    CREATE TABLE log (k BIGINT, v BIGINT); CREATE TABLE totals (k BIGINT PRIMARY KEY, c BIGINT, s BIGINT);";
+    CREATE TABLE log (k BIGINT, v BIGINT); CREATE TABLE totals (k BIGINT PRIMARY KEY, c BIGINT, s BIGINT);
+    CREATE TABLE listed (id BIGINT PRIMARY KEY, k BIGINT, v BIGINT);";
 
 /// The other column of each row of a table, by its key.
 type Rows = BTreeMap<i64, i64>;
@@ -78,7 +81,7 @@ impl Step {
     }
 }
 
-/// A job that sums the rows of some steps by their `k`, amid crashes.
+/// A job that takes the rows of some steps, amid crashes.
 struct Trial {
     steps: Vec<Step>,
     /// Names the seed and the query.
@@ -93,14 +96,38 @@ struct Trial {
 }
 
 impl Trial {
+    /// One that sums them by their `k`, as an earlier release has started it.
     fn new(seed: u64) -> Self {
+        let insert =
+            |from: &str| format!("totals SELECT k, COUNT(*), SUM(v) FROM ({from}) GROUP BY k");
+        let start = |sql: &str| {
+            assert!(refusal(sql).is_some_and(|it| it.contains("twice")), "{sql}");
+            Some(third_version_job(sql))
+        };
+        Self::with(seed, insert, start).unwrap()
+    }
+
+    /// One that writes them as they are, unless that is refused.
+    fn listing(seed: u64) -> Option<Self> {
+        Self::with(
+            seed,
+            |from| format!("listed {from}"),
+            |sql| refusal(sql).is_none().then(|| job(sql)),
+        )
+    }
+
+    fn with(
+        seed: u64,
+        insert: fn(&str) -> String,
+        start: fn(&str) -> Option<Rehearsal>,
+    ) -> Option<Self> {
         let mut rng = SmallRng::seed_from_u64(seed);
         let steps = Vec::from_iter((0..=seed % 3).map(|_| Step::random(&mut rng)));
         let from = steps.iter().fold("SELECT * FROM facts".into(), |it: String, by| by.around(&it));
-        let query = format!("SELECT k, COUNT(*), SUM(v) FROM ({from}) GROUP BY k");
-        let sql = format!("{TABLES} INSERT INTO totals {query}");
-        let job = if seed.is_multiple_of(4) { cramped_job(&sql) } else { job(&sql) };
-        Self {
+        let query = insert(&from);
+        let job = start(&format!("{TABLES} INSERT INTO {query}"))?;
+        let job = if seed.is_multiple_of(4) { cramped(job) } else { job };
+        Some(Self {
             steps,
             label: format!("seed {seed}: {query}"),
             job: Scheduler::new(job, seed, 20),
@@ -108,7 +135,7 @@ impl Trial {
             second: 0,
             tables: Default::default(),
             sums: BTreeMap::new(),
-        }
+        })
     }
 
     /// Logs a key's row as it is now, or its deletion.
@@ -195,7 +222,27 @@ fn expiry_changes_no_sum_while_every_row_comes_again_in_time() {
 }
 
 #[test]
-fn a_sum_may_keep_rows_that_have_expired_but_never_lacks_one_that_has_not() {
+fn a_query_that_is_accepted_has_each_row_right_as_soon_as_all_have_come_again() {
+    let trials = Vec::from_iter(seeds().chain(1_000..1_100).filter_map(Trial::listing));
+    assert!(trials.len() > 20, "only {} are accepted", trials.len());
+    for mut trial in trials {
+        let mut records = Vec::new();
+        for _ in 0..3 {
+            trial.pass(3, 50, 0);
+            trial.pass(30, 5, 30);
+            trial.pass(TTL_SECONDS / 2 + 2, 0, 100);
+            records.extend(trial.job.drained().take_records("listed"));
+            let rows = contents(records.clone());
+            for (id, k) in trial.expected() {
+                let row = format!(r#"{{"id":{id},"k":{k},"v":{}}}"#, BASE.pow(id as u32));
+                assert!(rows.contains(&row), "{row} at {} s in {}", trial.second, trial.label);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_old_jobs_sum_may_keep_rows_that_have_expired_but_never_lacks_one_that_has_not() {
     for mut trial in seeds().map(Trial::new) {
         // A row that has expired and comes again can be there twice, and push another out of a later top-N.
         let later = trial.steps.iter().skip_while(|it| matches!(it, Step::In | Step::NotIn));
@@ -226,7 +273,7 @@ fn a_sum_may_keep_rows_that_have_expired_but_never_lacks_one_that_has_not() {
 
 /// The last rows for these records, each with its millisecond, stream and partition. A tick comes every second.
 fn totals(query: &str, records: &[(i64, &str, u32, Value)]) -> Vec<String> {
-    let mut job: Rehearsal = job(&format!("{TABLES} INSERT INTO totals {query}"));
+    let mut job = third_version_job(&format!("{TABLES} INSERT INTO totals {query}"));
     for second in 0..records.last().unwrap().0 / 1000 + 4 {
         pass_log_time(&mut job, 1000 * second);
         for (ms, stream, partition, row) in records.iter().filter(|it| it.0 / 1000 == second) {

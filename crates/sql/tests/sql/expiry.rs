@@ -3,10 +3,10 @@
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use tagline_sql::{Action, Session};
+use tagline_sql::{Action, SQL, Session};
 use tagline_stream::{Rehearsal, Scheduler};
 
-use crate::harness::{contents, cramped_job, job, pass_log_time, select};
+use crate::harness::{contents, cramped, pass_log_time, refusal, select, third_version_job};
 
 /// The rows' own times are all alike, and must not matter.
 const TABLES: &str = "SET 'table.exec.state.ttl' = '1 min'; SET 'partitions' = '3';
@@ -16,6 +16,11 @@ const TABLES: &str = "SET 'table.exec.state.ttl' = '1 min'; SET 'partitions' = '
     CREATE TABLE upserted (k INT PRIMARY KEY, v BIGINT) WITH ('topic' = 'o');
     CREATE TABLE objects (k INT PRIMARY KEY, v BIGINT) WITH ('topic' = 'o', 'key.format' = 'json');
     CREATE TABLE pairs (k INT, v BIGINT, PRIMARY KEY (k, v)) WITH ('topic' = 'o');";
+
+/// A query that is now refused still runs in the jobs of earlier releases.
+fn job(sql: &str) -> Rehearsal {
+    if refusal(sql).is_some() { third_version_job(sql) } else { crate::harness::job(sql) }
+}
 
 /// A millisecond of the log, a stream, and the row's `k` and `v`.
 type Record = (i64, &'static str, i64, i64);
@@ -204,7 +209,7 @@ fn a_backlog_crashes_and_rescales_change_nothing_that_expires() {
         for job in [&mut live, &mut endless] {
             send_generated(job, (insert, seed), |it| it, |job, _| job.run());
         }
-        let mut behind = Scheduler::new(cramped_job(&sql), seed, 20);
+        let mut behind = Scheduler::new(cramped(job(&sql)), seed, 20);
         send_generated(
             &mut behind,
             (insert, seed),
@@ -274,4 +279,119 @@ fn behind_a_window_it_goes_by_the_rows_own_times() {
         counts.extend(job.take::<Value>("o").iter().map(|it| it["v"].as_i64().unwrap()));
     }
     assert_eq!(counts, [1, 2, 3, 1, 2]);
+}
+
+const COUNTS: &str = "INSERT INTO upserted SELECT k, COUNT(*) FROM u GROUP BY k";
+
+#[test]
+fn a_pause_of_one_partition_among_old_records_wipes_no_key_that_another_keeps_busy() {
+    let mut job = job(&format!("{TABLES} {COUNTS}"));
+    for second in (0..=200).step_by(10) {
+        (0..if second % 100 == 0 { 3 } else { 1 })
+            .for_each(|partition| send(&mut job, partition, (1000 * second, "u", 1, 0)));
+    }
+    (201..205).for_each(|second| pass_log_time(&mut job, 1000 * second));
+    assert_eq!(contents(job.take_records("o")), [r#"{"k":1,"v":27}"#]);
+}
+
+#[test]
+fn a_row_that_is_dated_ahead_wipes_no_state() {
+    let from =
+        "(SELECT t.k, t.v FROM t LEFT JOIN names FOR SYSTEM_TIME AS OF t.ts AS n ON n.k = t.k)";
+    for (query, expected) in [
+        (format!("SELECT k, COUNT(*) FROM {from} GROUP BY k"), 4),
+        (format!("SELECT k, COUNT(DISTINCT v) FROM {from} GROUP BY k"), 2),
+        (format!("SELECT a.k, COUNT(*) FROM {from} a JOIN {from} b ON a.k = b.k GROUP BY a.k"), 16),
+        (
+            format!(
+                "SELECT k, v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v) r FROM {from}) WHERE r = 1"
+            ),
+            10,
+        ),
+    ] {
+        let mut job = job(&format!(
+            "SET 'table.exec.state.ttl' = '1 min'; CREATE TABLE names (k INT PRIMARY KEY); CREATE TABLE o (k INT PRIMARY KEY, v BIGINT);
+            CREATE TABLE t (k INT, v INT, ts AS TO_TIMESTAMP_LTZ(v, 0), WATERMARK FOR ts AS ts - INTERVAL '5' SECOND); INSERT INTO o {query}"
+        ));
+        for (second, k, v) in
+            [(10, 1, 10), (10, 1, 10), (11, 1, 7_200), (12, 1, 10), (20, 2, 20), (30, 2, 30)]
+        {
+            send(&mut job, 0, (1000 * second, "t", k, v));
+            pass_log_time(&mut job, 1000 * second + 500);
+        }
+        assert_eq!(
+            contents(job.take_records("o"))[0],
+            format!(r#"{{"k":1,"v":{expected}}}"#),
+            "{query}"
+        );
+    }
+}
+
+#[test]
+fn an_upgrade_to_a_time_of_zero_keeps_state_for_ever() {
+    let sql = format!("{TABLES} {COUNTS}");
+    let mut job = job(&sql);
+    for second in [0, 100, 10_000] {
+        send(&mut job, 0, (1000 * second, "u", 1, 0));
+        (1..4).for_each(|it| pass_log_time(&mut job, 1000 * (second + it)));
+        job.run();
+        if second == 0 {
+            job.upgrade_with(SQL, &[("state-ttl", "0")]).unwrap();
+        }
+    }
+    assert_eq!(contents(job.take_records("o")), [r#"{"k":1,"v":3}"#]);
+}
+
+#[test]
+fn a_unit_that_may_be_minutes_or_months_is_refused() {
+    for statement in [
+        "SET 'table.exec.state.ttl' = '30M'",
+        "SET 'grace' = '1h 30 M'",
+        "CREATE TABLE t (ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('scan.watermark.idle-timeout' = '1M')",
+    ] {
+        assert!(
+            refusal(statement).is_some_and(|it| it.contains("minutes or months")),
+            "{statement}"
+        );
+        assert_eq!(refusal(&statement.replace("M'", "min'")), None);
+    }
+}
+
+#[test]
+fn a_query_is_refused_only_if_a_row_that_expires_and_comes_again_could_count_twice() {
+    for (at, insert) in INSERTS.iter().enumerate() {
+        let why = refusal(&format!("{TABLES} INSERT INTO {insert}"));
+        assert_eq!(
+            why.is_some_and(|it| it.contains("counted twice")),
+            [4, 5, 9].contains(&at),
+            "{insert}"
+        );
+        assert_eq!(
+            refusal(&format!("{} INSERT INTO {insert}", TABLES.replace("1 min", "0"))),
+            None
+        );
+    }
+    let top = |from| {
+        let ranked = format!("SELECT *, ROW_NUMBER() OVER (ORDER BY v) AS n FROM ({from})");
+        refusal(&format!("{TABLES} INSERT INTO pairs SELECT k, v FROM ({ranked}) WHERE n <= 2"))
+    };
+    assert_eq!(top("SELECT k, COUNT(*) AS v FROM t GROUP BY k"), None);
+    assert_eq!(top("SELECT t.k, u.v FROM t LEFT JOIN u ON t.k = u.k"), None);
+    let why = top("SELECT u.k, keyed.v FROM u JOIN keyed ON u.k = keyed.k");
+    assert!(why.is_some_and(|it| it.contains("kept twice")));
+}
+
+#[test]
+fn a_shorter_time_frees_the_state_that_was_written_under_the_longer_one() {
+    for (seed, insert) in (0..).zip(INSERTS).step_by(3) {
+        let mut job = job(&format!("{} INSERT INTO {insert}", TABLES.replace("1 min", "36h")));
+        send_generated(&mut job, (insert, seed), |it| it, |_, _| {});
+        job.run();
+        let most = job.state_bytes();
+        job.upgrade_with(SQL, &[("state-ttl", "5s")]).unwrap();
+        (160..163).for_each(|second| pass_log_time(&mut job, 1000 * second));
+        job.run();
+        let left = job.state_bytes();
+        assert!(left < 1_500.min(most / 3), "{most} became {left}: {insert}");
+    }
 }

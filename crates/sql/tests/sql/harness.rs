@@ -35,8 +35,23 @@ pub fn select(sql: &str, records: &[(&str, u32, impl AsRef<str>)]) -> Vec<String
     rows
 }
 
+/// Why statements are refused, if they are.
+pub fn refusal(sql: &str) -> Option<String> {
+    Session::default().prepare(sql).err().map(|it| it.to_string())
+}
+
 pub fn spec(sql: &str) -> JobSpec {
-    let mut actions = Session::default().prepare(sql).unwrap_or_else(|error| panic!("{error}"));
+    spec_in(Session::default(), sql)
+}
+
+/// The job that a release of format 22 has started, even if it would now be refused.
+pub fn third_version_job(sql: &str) -> Rehearsal {
+    let [.., session] = Session::of_earlier_releases();
+    Rehearsal::with(SQL, &spec_in(session, sql)).unwrap_or_else(|error| panic!("{error}: {sql}"))
+}
+
+fn spec_in(mut session: Session, sql: &str) -> JobSpec {
+    let mut actions = session.prepare(sql).unwrap_or_else(|error| panic!("{error}"));
     let Some(Action::Insert(insert)) = actions.pop() else { panic!("it must end in an INSERT") };
     JobSpec { partitions: insert.spec.partitions.or(Some(1)), ..insert.spec }
 }

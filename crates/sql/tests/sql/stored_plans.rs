@@ -34,7 +34,7 @@ fn a_job_of_format_21_is_resumed_and_corrected_unless_its_state_depends_on_a_fau
         };
         let mut old = old_spec(sql, "2.");
         old.params.insert(PLAN_PARAM.into(), plan.into());
-        let [earlier, _] = Session::of_earlier_releases();
+        let [earlier, ..] = Session::of_earlier_releases();
         assert!(resumes(earlier, sql, &old), "{sql}");
         assert_eq!(resumes(Session::default(), sql, &old), fate != "refused", "{sql}");
         assert!(!resumes(Session::default(), &sql.replace("a DECIMAL(12", "a DECIMAL(13"), &old));

@@ -13,7 +13,8 @@
 //!
 //! A job that does not wait for its watermark, such as a `DISTINCT`, announces its [age](super::aging) instead: how far
 //! it has written all that follows from its input. A witness is then dated by the age of the input that it came from.
-//! If its input is announced too, it [holds that age back](relay), and announces even if it has no shuffle.
+//! If its input is announced too, it [holds that age back](relay), and announces even if it has no shuffle. Otherwise a job
+//! without a shuffle speaks only for the partitions that it never writes.
 //!
 //! Announcements are in the stream's [own tag](Tag::announcements), and go as its records do. To miss one only delays
 //! a watermark. `journal/chained-jobs.md` has the designs that were turned down.
@@ -21,9 +22,11 @@
 mod receiver;
 mod relay;
 mod sender;
+mod witnesses;
 
 use serde::{Deserialize, Serialize};
 use tagline_log::Tag;
+use tagline_log::format::FieldSince;
 use tagline_metadata::Job;
 use tagline_state::Time;
 
@@ -49,6 +52,10 @@ struct Announcement {
     bound: Time,
     /// If the watermark is an age, the log's time at that age. No witness that it passes counts as later than this.
     settled_ms: Option<Time>,
+    /// Set by a generation that announces nothing, if it never writes the partitions from this one on. The witnesses then
+    /// move those partitions' watermarks at once, since no row can be late there.
+    #[serde(with = "FieldSince::<23>")]
+    unwritten_from: Option<u32>,
 }
 
 /// The tag with the announcements for one of a job's streams.

@@ -131,7 +131,7 @@ impl WriterProgress {
 
     /// The writer's watermark, in the reader's time. Only a row can show how far apart the two are.
     fn idle_limit(&self) -> Time {
-        if self.ended_by().is_some() {
+        if self.ended_by().is_some() || self.generations.is_empty() {
             return Time::MAX;
         }
         self.passed.or(self.waiting.first().copied()).map_or(Time::MIN, |it| {
@@ -222,9 +222,11 @@ impl AnnouncementReceiver {
         }
     }
 
-    /// Whether any input has had an announcement.
+    /// Whether any input has had an announcement, other than for partitions that are never written.
     pub fn has_heard(&self) -> bool {
-        self.inputs.iter().any(|it| self.progress(it.tag.space(), |_| ()).is_some())
+        self.inputs
+            .iter()
+            .any(|it| self.progress(it.tag.space(), |it| !it.generations.is_empty()) == Some(true))
     }
 
     /// How far an idle timeout may take a partition's watermark. Its quiet may be an outage of the job that writes it.
@@ -338,9 +340,12 @@ impl Task {
         }
         let known = receiver.writers.get(&space).map(|it| it.clone());
         let mut progress = known.unwrap_or_else(|| WriterProgress::new(said.writer()));
-        let mut watermark = progress.hear(&said, witnesses)?;
+        let mut watermark = match said.unwritten_from {
+            Some(_) => witnesses.iter().map(|it| it.watermark).fold(Time::MIN, Time::max),
+            None => progress.hear(&said, witnesses)?,
+        };
         // A row that is dated in the future counts as of when its writer's input was logged.
-        if let Some(settled_ms) = progress.settled_ms {
+        if let Some(settled_ms) = progress.settled_ms.filter(|_| said.unwritten_from.is_none()) {
             watermark = watermark.min(settled_ms.saturating_sub(graph.inlets[inlet].lateness));
         }
         if receiver.relays {
@@ -353,13 +358,17 @@ impl Task {
         progress.read_to.insert(*shard, mark.stamp);
         receiver.writers.insert(&space, progress);
         for (&tag, &(_, input)) in inputs.roles.iter().filter(|it| it.0.space() == space) {
-            if let Input::Source { lane, inlet } = input {
+            if let Input::Source { lane, inlet } = input
+                && Some(tag.index()) >= said.unwritten_from
+            {
                 raise_partition(received, tag, &lanes[lane].graph.inlets[inlet].clock, watermark);
                 lanes[lane].wake = Some(Duration::ZERO);
             }
         }
         self.lanes.reading = None;
-        self.announcement_senders.iter_mut().for_each(|it| it.start_relaying());
+        if said.unwritten_from.is_none() {
+            self.announcement_senders.iter_mut().for_each(|it| it.start_relaying());
+        }
         if self.announcement_receiver.relays {
             self.show_ticks();
         }
@@ -388,6 +397,7 @@ mod tests {
             witness_age: None,
             bound: Time::MIN,
             settled_ms: None,
+            unwritten_from: None,
         };
         let witness = witness.map(|timestamp| Witness { timestamp, watermark: 10 * timestamp });
         progress.hear(&said, Vec::from_iter(witness)).unwrap()

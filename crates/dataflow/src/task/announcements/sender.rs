@@ -1,14 +1,15 @@
 //! What a task tells the readers of one of its outputs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
-use tagline_batch::{Batch, BatchBuilder, Unpacker, mark_as_announced};
+use bytes::BytesMut;
+use tagline_batch::mark_as_announced;
 use tagline_log::{Tag, format};
 use tagline_state::Time;
 
 use super::relay::DelayedAge;
+use super::witnesses::{Unwitnessed, parse, witnesses};
 use super::{Announcement, tag_of};
 use crate::graph::{Graph, Output};
 use crate::plan::PlannedJob;
@@ -22,9 +23,8 @@ const PERIOD: Duration = Duration::from_millis(100);
 const AGE_PERIOD: Duration = Duration::from_millis(500);
 /// Rows that wait for no window may each have a new timestamp. They get a witness for each such step of event time.
 const PROMPT_WITNESS_STEP_MS: Time = 100;
-/// An announcement takes no further witness once it has so many, or so many bytes of them.
-const MAX_WITNESSES: usize = 32;
-const WITNESS_BYTES: usize = 16 << 10;
+/// Readers of earlier formats know nothing of partitions that are never written.
+const UNWRITTEN_FORMAT: u32 = 23;
 
 impl Graph {
     /// The sinks of a stream whose readers get announcements. All its sinks must be in one stage, behind a shuffle,
@@ -66,7 +66,8 @@ impl Graph {
     /// Whether they announce that watermark. Rows that have only the log's times, and wait for no window, are in
     /// whatever order their input was, so they go by age.
     fn are_timed(&self, sinks: &[&Output]) -> bool {
-        let keeps_order = self.inlets.iter().all(|it| it.is_timed_by_log)
+        // A table gives no row its time.
+        let keeps_order = self.inlets.iter().all(|it| it.is_timed_by_log || it.frontier.is_some())
             && sinks.iter().flat_map(|it| self.clocks_before(it)).all(Watermark::is_prompt);
         self.are_awaited(sinks) && !keeps_order
     }
@@ -89,8 +90,7 @@ enum Measure {
     },
     Age {
         lane: usize,
-        /// The batch with the latest row since the last announcement, and the age that its input had at most.
-        unwitnessed: Option<(Bytes, Time)>,
+        unwitnessed: Unwitnessed,
         /// Set if rows may wait for timers.
         delay: Option<DelayedAge>,
     },
@@ -104,6 +104,8 @@ pub(in crate::task) struct AnnouncementSender {
     measure: Measure,
     /// Whether it is in a job that only relays, and has not heard of an announcement for its input.
     is_silent: bool,
+    /// If such a job's output is wider than its inputs, the first partition that it never writes.
+    unwritten_from: Option<u32>,
     announced: Option<Time>,
     next_at: Duration,
 }
@@ -130,7 +132,7 @@ impl AnnouncementSender {
                     Measure::EventTime { clock, witness_step, witnessed: Time::MIN }
                 } else {
                     let delay = graph.are_awaited(&sinks).then(|| DelayedAge::new(clock));
-                    Measure::Age { lane, unwitnessed: None, delay }
+                    Measure::Age { lane, unwitnessed: Unwitnessed::default(), delay }
                 };
                 senders.push(Self {
                     tag: tag_of(job, &sinks[0].stream),
@@ -144,9 +146,11 @@ impl AnnouncementSender {
                         witness_age: None,
                         bound: Time::MIN,
                         settled_ms: None,
+                        unwritten_from: None,
                     },
                     measure,
                     is_silent: *stage == 0,
+                    unwritten_from: first_unwritten(planned, graph, &sinks).filter(|_| *stage == 0),
                     announced: None,
                     next_at: Duration::ZERO,
                 });
@@ -165,6 +169,9 @@ impl AnnouncementSender {
     /// Says that an input of the task is announced.
     pub fn start_relaying(&mut self) {
         self.is_silent = false;
+        if let Measure::Age { unwitnessed, .. } = &mut self.measure {
+            unwitnessed.is_relayed = true;
+        }
     }
 
     fn watermark(&self, lanes: &[OperatorChain]) -> Time {
@@ -176,9 +183,9 @@ impl AnnouncementSender {
     }
 
     pub fn has_news(&self, lanes: &[OperatorChain]) -> bool {
-        match self.measure {
+        match &self.measure {
+            Measure::Age { unwitnessed, .. } if !unwitnessed.is_empty() => true,
             _ if self.is_silent => false,
-            Measure::Age { unwitnessed: Some(_), .. } => true,
             _ => Some(self.watermark(lanes)) > self.announced,
         }
     }
@@ -186,7 +193,7 @@ impl AnnouncementSender {
     /// Marks a commit's batches for the stream, and adds an announcement behind them if one is due.
     pub fn announce(&mut self, now: Duration, lanes: &[OperatorChain], outputs: &mut Vec<Part>) {
         if self.is_silent {
-            return;
+            return self.speak_for_unwritten(now, lanes, outputs);
         }
         let is_own = |part: &Part| part.tag.space() == self.tag.space();
         for Part { data, .. } in outputs.iter_mut().filter(|it| is_own(it)) {
@@ -214,27 +221,46 @@ impl AnnouncementSender {
             Measure::Age { lane, unwitnessed, delay } => {
                 self.template.settled_ms =
                     delay.as_mut().map_or(lanes[*lane].settled_ms, |it| it.advance(&lanes[*lane]));
-                let time = |data: &[u8]| parse(data).max_timestamp_ms();
-                let earlier = unwitnessed.as_ref().map(|it| time(&it.0));
-                let latest = written.max_by_key(|it| time(it));
                 let logged = lanes[*lane].age.logged;
-                let exceeds_bound = latest.is_some() && logged > self.template.bound;
-                if let Some(data) = latest.filter(|it| Some(time(it)) >= earlier) {
-                    *unwitnessed = Some((data.clone(), logged));
-                }
+                let exceeds_bound =
+                    written.clone().next().is_some() && logged > self.template.bound;
+                written.for_each(|it| unwitnessed.add(it, logged));
                 if exceeds_bound {
                     self.template.bound = logged;
-                } else if !is_due && (now < self.next_at || unwitnessed.is_none()) {
+                } else if !is_due
+                    && !unwitnessed.is_full()
+                    && (now < self.next_at || unwitnessed.is_empty())
+                {
                     return;
                 }
-                let (data, age) = unwitnessed.take().unzip();
-                let batch = data.as_deref().map(parse);
-                (witnesses(batch.as_slice(), 1, Time::MAX), age.or(Some(0)), AGE_PERIOD)
+                let (witnesses, age) = unwitnessed.take();
+                (witnesses, Some(age), AGE_PERIOD)
             }
         };
         (self.announced, self.next_at) = (Some(watermark), now + period);
         let said = Announcement { watermark, witnesses, witness_age, ..self.template };
         outputs.push(Part { tag: self.tag, count: 1, data: format::encode(&said).into() });
+    }
+
+    /// Shows its latest row to the readers of the partitions that it never writes. Its own move their watermarks themselves.
+    fn speak_for_unwritten(
+        &mut self,
+        now: Duration,
+        lanes: &[OperatorChain],
+        outputs: &mut Vec<Part>,
+    ) {
+        let Measure::Age { unwitnessed, .. } = &mut self.measure else { return };
+        if self.unwritten_from.is_none() || !lanes[0].graph.cluster_format.has(UNWRITTEN_FORMAT) {
+            return;
+        }
+        let written = outputs.iter().filter(|it| it.tag.space() == self.tag.space());
+        written.for_each(|it| unwitnessed.add(&it.data, 0));
+        if now >= self.next_at && !unwitnessed.is_empty() {
+            self.next_at = now + AGE_PERIOD;
+            let (witnesses, unwritten_from) = (unwitnessed.take().0, self.unwritten_from);
+            let said = Announcement { senders: 0, witnesses, unwritten_from, ..self.template };
+            outputs.push(Part { tag: self.tag, count: 1, data: format::encode(&said).into() });
+        }
     }
 }
 
@@ -256,6 +282,7 @@ impl Task {
             witness_age: None,
             bound: Time::MIN,
             settled_ms: None,
+            unwritten_from: None,
         };
         let part = |it: &String| Part {
             tag: tag_of(job, it),
@@ -267,6 +294,14 @@ impl Task {
             self.markers.commit(&mut self.changelog, parts, self.markers.progress());
         }
     }
+}
+
+/// The first partition of an output that these sinks of the first stage never write. Unless it is forwarded, each
+/// row stays in the partition of its input.
+fn first_unwritten(planned: &PlannedJob, graph: &Graph, sinks: &[&Output]) -> Option<u32> {
+    let has = |stream: &str, at| planned.job.tag(stream, at).is_some();
+    let first = (0..).find(|&at| !graph.inlets.iter().any(|it| has(&it.stream, at)))?;
+    (graph.forwards.is_empty() && has(&sinks[0].stream, first)).then_some(first)
 }
 
 /// A task's number among those of its stage that announce, and their count. If a job's outputs are wider than its inputs,
@@ -285,32 +320,4 @@ fn place_among_senders(
     let owners = (0..).zip(&layout.owners).take_while(|it| has_input(it.0));
     let readers = BTreeSet::from_iter(owners.map(|it| *it.1));
     Some((readers.iter().position(|&it| it == number)? as u32, readers.len() as u32))
-}
-
-fn parse(data: &[u8]) -> Batch<'_> {
-    Batch::parse(data).expect("it was written here")
-}
-
-/// A batch of the latest row that the watermark has passed, and of the latest in each of the last steps of time that it
-/// has not. A deletion shows no time, and is left out.
-fn witnesses(batches: &[Batch<'_>], step: Time, watermark: Time) -> Vec<u8> {
-    let mut unpackers = Vec::from_iter(batches.iter().map(|_| Unpacker::new()));
-    let records = unpackers.iter_mut().zip(batches).flat_map(|(it, &batch)| it.records(batch));
-    let mut latest = BTreeMap::new();
-    for record in records.flatten().flatten().filter(|it| it.value.is_some()) {
-        let open_step = (record.timestamp_ms >= watermark).then(|| record.timestamp_ms / step);
-        let kept = latest.entry(open_step).or_insert(record);
-        if record.timestamp_ms >= kept.timestamp_ms {
-            *kept = record;
-        }
-    }
-    let (passed, mut batch, mut data) = (latest.remove(&None), BatchBuilder::default(), Vec::new());
-    for record in passed.iter().chain(latest.values().rev()).take(MAX_WITNESSES) {
-        let bytes = record.value.map_or(0, <[u8]>::len) + record.key.map_or(0, <[u8]>::len);
-        if batch.is_empty() || batch.size() + bytes <= WITNESS_BYTES {
-            batch.push_record(record);
-        }
-    }
-    batch.finish(None, &mut data);
-    data
 }

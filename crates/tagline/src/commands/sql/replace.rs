@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_metadata::{Admin, Catalog, Job};
+use tagline_metadata::{Admin, Catalog, Job, Rejection};
 use tagline_sql::{Insert, PLAN_PARAM, SQL};
 use tagline_stream::cli::{ClaimingCommand, ReplaceOptions, ReplaceRequest};
 use tagline_stream::{JobSpec, ReplacementSpec};
@@ -62,6 +62,7 @@ impl Options {
         if runs(job, insert) && (!self.reprocess || job.replacement().is_some()) {
             return Ok(None);
         }
+        insert.plan_for(catalog.format()).map_err(Rejection::NeedsFormat)?;
         let standbys = insert.standbys.unwrap_or(job.plan.standbys);
         let spec = JobSpec { standbys, ..insert.spec.clone() };
         Ok(Some(ReplaceRequest {

@@ -1,0 +1,239 @@
+//! Up to three operators that each pass single records on, before a lookup or an upsert. Held against plain loops.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::json;
+use tagline_sql::{Action, PLAN_PARAM, SQL, Session};
+use tagline_stream::{JobSpec, Rehearsal, ReplacementSpec, Scheduler};
+
+use crate::harness::{contents, cramped, job, pass_log_time, refusal, spec, third_version_job};
+
+const START: i64 = 1_800_000_000_000;
+const KEYS: i64 = 4;
+const TABLES: &str = "SET 'partitions' = '3';
+    CREATE TABLE t (id INT, k INT, n INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), arrival AS PROCTIME(), WATERMARK FOR ts AS ts);
+    CREATE TABLE prices (k INT PRIMARY KEY, cents INT); CREATE TABLE priced (n INT, cents INT);
+    CREATE TABLE latest (k INT PRIMARY KEY, n INT); CREATE TABLE firsts (id INT, k INT, n INT, PRIMARY KEY (id, k));";
+const COLUMNS: &str = "a.id, a.k, a.n, a.ts, a.arrival";
+
+/// `n` counts the records in the log, and `cents` is the price that its `k` had when it was logged.
+#[derive(Clone, Copy)]
+struct Record {
+    id: i64,
+    k: i64,
+    n: i64,
+    cents: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Filter,
+    Unnest,
+    FirstTwo,
+    Deduplication,
+    Over,
+    Lookup,
+}
+
+impl Step {
+    fn around(self, from: &str) -> String {
+        let first = |keys, limit| {
+            let number = format!("ROW_NUMBER() OVER (PARTITION BY {keys} ORDER BY arrival)");
+            format!("(SELECT *, {number} r FROM ({from})) a WHERE r <= {limit}")
+        };
+        let source = match self {
+            Self::Filter => format!("({from}) a WHERE MOD(n, 5) > 0"),
+            Self::Unnest => format!("({from}) a, UNNEST(ARRAY[n, -1]) AS u(item) WHERE item >= 0"),
+            Self::FirstTwo => first("id", 2),
+            Self::Deduplication => first("id, ts", 1),
+            Self::Over => format!(
+                "(SELECT *, COUNT(*) OVER (PARTITION BY id ORDER BY arrival ROWS 9 PRECEDING) c FROM ({from})) a WHERE c <= 3"
+            ),
+            Self::Lookup => format!(
+                "({from}) a JOIN prices FOR SYSTEM_TIME AS OF a.arrival p ON p.k = MOD(a.id, {KEYS}) AND p.cents >= 0"
+            ),
+        };
+        format!("SELECT {COLUMNS} FROM {source}")
+    }
+
+    fn apply(self, mut records: Vec<Record>) -> Vec<Record> {
+        let mut counts = BTreeMap::<i64, u32>::new();
+        records.retain(|it| {
+            let count = *counts.entry(it.id).and_modify(|it| *it += 1).or_insert(1);
+            match self {
+                Self::Filter => it.n % 5 > 0,
+                Self::Unnest | Self::Lookup => true,
+                Self::FirstTwo => count <= 2,
+                Self::Deduplication => count == 1,
+                Self::Over => count <= 3,
+            }
+        });
+        records
+    }
+}
+
+fn send(job: &mut Rehearsal, stream: &str, partition: i64, rows: &[serde_json::Value]) {
+    let texts = Vec::from_iter(rows.iter().map(|it| it.to_string()));
+    job.send_batch(
+        stream,
+        partition as u32 % 3,
+        texts.iter().map(|it| (None, Some(it.as_bytes()))),
+    );
+}
+
+/// Logs batches of records, each of which is followed by new prices. The job takes up to so many steps after each.
+fn log(job: &mut Scheduler, rng: &mut SmallRng, has_prices: bool, steps: u32) -> Vec<Record> {
+    let mut records = Vec::<Record>::new();
+    for round in 0..40 {
+        job.job().set_log_time(START + 100 * round);
+        for k in (0..KEYS).filter(|_| has_prices) {
+            send(job.job(), "prices", k, &[json!({"k": k, "cents": round})]);
+        }
+        // Rows of one batch tie in their times, so no two of them have one id.
+        let ids = BTreeSet::from_iter((0..4).map(|_| round + rng.random_range(0..6)));
+        let first = records.len();
+        for (id, n) in ids.into_iter().zip(first as i64..) {
+            records.push(Record { id, k: rng.random_range(0..KEYS + round / 4), n, cents: round });
+        }
+        let rows = records[first..]
+            .iter()
+            .map(|it| json!({"id": it.id, "k": it.k, "n": it.n, "ms": START}));
+        job.job().set_log_time(START + 100 * round + 50);
+        send(job.job(), "t", rng.random_range(0..3), &Vec::from_iter(rows));
+        if round % 10 == 9 {
+            pass_log_time(job.job(), START + 100 * round + 60);
+        }
+        job.run(rng.random_range(0..=steps));
+    }
+    records
+}
+
+fn finish(job: &mut Scheduler, output: &str) -> Vec<String> {
+    for second in 5..10 {
+        pass_log_time(job.drained(), START + 1_000 * second);
+    }
+    contents(job.drained().take_records(output))
+}
+
+fn sorted(rows: impl IntoIterator<Item = String>) -> Vec<String> {
+    Vec::from_iter(BTreeSet::from_iter(rows))
+}
+
+#[test]
+fn a_row_gets_the_price_of_its_record_and_the_last_record_of_a_key_counts() {
+    use Step::*;
+    for seed in 0..std::env::var("STACKED_SEEDS").map_or(72, |it| it.parse().unwrap()) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let all = [Filter, Unnest, FirstTwo, Deduplication, Over, Lookup];
+        let steps = Vec::from_iter((0..=seed / 2 % 3).map(|_| all[rng.random_range(0..all.len())]));
+        let from = steps.iter().fold("SELECT * FROM t".into(), |it: String, by| by.around(&it));
+        let (output, query) = match seed % 2 {
+            0 => (
+                "priced",
+                format!(
+                    "SELECT n, cents FROM ({from}) a JOIN prices FOR SYSTEM_TIME AS OF a.arrival p ON p.k = MOD(a.k, {KEYS})"
+                ),
+            ),
+            _ => ("latest", format!("SELECT k, n FROM ({from})")),
+        };
+        let sql = format!("{TABLES} INSERT INTO {output} {query}");
+        let job = if seed % 5 == 0 { cramped(job(&sql)) } else { job(&sql) };
+        let mut job = Scheduler::new(job, seed, 10);
+        // It keeps up, or finds all records waiting.
+        let steps_between = [400, 40, 0][rng.random_range(0..3)];
+        let records = log(&mut job, &mut rng, query.contains("prices"), steps_between);
+        let kept = steps.iter().fold(records, |records, it| it.apply(records));
+        let expected = match output {
+            "priced" => {
+                sorted(kept.iter().map(|it| format!(r#"{{"n":{},"cents":{}}}"#, it.n, it.cents)))
+            }
+            _ => {
+                let last = BTreeMap::from_iter(kept.iter().map(|it| (it.k, it.n)));
+                sorted(last.iter().map(|(k, n)| format!(r#"{{"k":{k},"n":{n}}}"#)))
+            }
+        };
+        assert_eq!(finish(&mut job, output), expected, "seed {seed}: {steps:?} into {output}");
+    }
+}
+
+fn firsts() -> String {
+    format!(
+        "{TABLES} SET 'tasks' = '6'; INSERT INTO firsts SELECT id, k, n FROM
+        (SELECT *, ROW_NUMBER() OVER (PARTITION BY id, k ORDER BY arrival) r FROM t) WHERE r = 1"
+    )
+}
+
+#[track_caller]
+fn assert_found(job: &mut Rehearsal, rows: &[String]) {
+    assert!(rows.len() > 50);
+    for row in rows {
+        let key = format!("{}}}", row.split_once(r#","n""#).unwrap().0);
+        assert_eq!(job.look_up::<String>("firsts", &key).unwrap().as_ref(), Some(row));
+    }
+}
+
+#[test]
+fn the_first_rows_of_a_key_of_two_columns_are_found_before_and_after_a_rescale() {
+    let mut job = Scheduler::new(job(&firsts()), 1, 0);
+    log(&mut job, &mut SmallRng::seed_from_u64(1), false, 100);
+    let rows = finish(&mut job, "firsts");
+    assert_found(job.drained(), &rows);
+    job.job().rescale(9).unwrap();
+    job.job().run();
+    assert!(!job.job().is_rescaling());
+    assert_found(job.drained(), &rows);
+}
+
+#[test]
+fn an_old_job_with_misplaced_rows_is_resumed_by_its_statement_and_a_replacement_drops_only_those() {
+    let Some(Action::Insert(insert)) = Session::default().prepare(&firsts()).unwrap().pop() else {
+        panic!("it is an INSERT")
+    };
+    let mut old = insert.spec.params.clone();
+    old.get_mut(PLAN_PARAM).unwrap().replace_range(..1, "3");
+    assert!(insert.has_plan_of(&old));
+    assert_eq!(insert.plan_for(22), Err(23));
+
+    let mut job = Scheduler::new(third_version_job(&firsts()), 1, 0);
+    log(&mut job, &mut SmallRng::seed_from_u64(1), false, 100);
+    finish(&mut job, "firsts");
+    let new = ReplacementSpec {
+        job: JobSpec { partitions: None, ..spec(&firsts()) },
+        reprocesses: false,
+    };
+    let losses = job.drained().replace_with(SQL, &new).unwrap().losses;
+    assert!(matches!(&losses[..], [only] if only.contains("that lookups find")), "{losses:?}");
+    job.drained().run();
+    job.job().rescale(9).unwrap();
+    job.job().run();
+    assert!(!job.drained().is_rescaling());
+}
+
+#[test]
+fn the_last_record_counts_among_the_items_of_a_table_with_a_key() {
+    let sql = "SET 'partitions' = '3'; CREATE TABLE t (id INT PRIMARY KEY, n INT, ks ARRAY<INT>);
+        CREATE TABLE latest (k INT PRIMARY KEY, n INT); INSERT INTO latest SELECT k, n FROM t, UNNEST(ks) AS u(k)";
+    for seed in 0..4 {
+        let mut job = Scheduler::new(job(sql), seed, 0);
+        for n in 0..30 {
+            job.job().set_log_time(START + n);
+            send(job.job(), "t", n, &[json!({"id": n, "n": n, "ks": [1]})]);
+        }
+        job.run(500);
+        assert_eq!(finish(&mut job, "latest"), [r#"{"k":1,"n":29}"#], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lookup_by_arrival_is_refused_behind_rows_that_wait_for_event_time() {
+    let from = "(SELECT *, COUNT(*) OVER (PARTITION BY id ORDER BY ts) c FROM t)";
+    let sql = |time| {
+        format!(
+            "{TABLES} SELECT c, cents FROM {from} a JOIN prices FOR SYSTEM_TIME AS OF a.{time} p ON p.k = a.k"
+        )
+    };
+    assert!(refusal(&sql("arrival")).is_some_and(|it| it.contains("Look the rows up first")));
+    assert_eq!(refusal(&sql("ts")), None);
+}
