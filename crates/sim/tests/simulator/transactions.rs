@@ -390,7 +390,7 @@ fn one_that_undoes_the_publishing_of_a_commit_publishes_what_is_left_of_it() {
 }
 
 #[test]
-fn no_step_is_taken_before_the_upgrade_is_finished() {
+fn no_step_of_the_new_format_is_taken_before_the_upgrade_is_finished() {
     let mut stage =
         Stage::around(World::before_upgrade(Shape { nodes: 3, shards: 1, replicas: 3 }, 1, None));
     for &node in &NODES[..3] {
@@ -398,7 +398,9 @@ fn no_step_is_taken_before_the_upgrade_is_finished() {
         stage.install(node, true);
         stage.restart(node, |_| {});
     }
-    let (_, told) = stage.spawn_for(async |link| name(&link, "a").register(0, 1, 1000, None).await);
+    let (_, held) = stage.spawn_for(async |link| name(&link, "a").register(0, 1, 1000, None).await);
+    stage.wait_for("the registration", |_| held.borrow().as_ref().is_some_and(Result::is_ok));
+    let (_, told) = stage.spawn_for(async |link| name(&link, "a").transfer(0, 7).await);
     stage.run_for(ms(5000));
     assert!(stage.leader(HOME).is_some() && told.borrow().is_none());
 
@@ -406,5 +408,5 @@ fn no_step_is_taken_before_the_upgrade_is_finished() {
     NODES[..3].iter().for_each(|&node| stage.offer_topology(node));
     let writer = stage.writer(HOME);
     stage.save(writer, bulk(0));
-    stage.wait_for("the registration", |_| told.borrow().as_ref().is_some_and(Result::is_ok));
+    stage.wait_for("the transfer", |_| told.borrow().as_ref().is_some_and(Result::is_ok));
 }

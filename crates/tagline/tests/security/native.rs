@@ -120,6 +120,12 @@ async fn a_reader_that_asks_for_a_stamp_far_ahead_waits_until_that_is_nearly_due
         while reader.next().await.unwrap().is_some() {}
         assert!(through <= ahead(MAX_STAMP_LEAD), "stamps went where no shard had been");
     }
+
+    let (client, far) = (ann.client(), ahead(30 * MAX_STAMP_LEAD));
+    let advance = client.call(tag.anchor(), Command::Advance(far));
+    assert!(tokio::time::timeout(MAX_STAMP_LEAD, advance).await.is_err(), "it did not wait");
+    client.call(tag.anchor(), publish(tag, batch())).await.unwrap();
+    assert!(client.last(tag).await.unwrap().unwrap().mark.stamp <= ahead(MAX_STAMP_LEAD));
 }
 
 /// The first bytes of a node that wants to send Raft's messages.
