@@ -5,7 +5,7 @@
 //! logged after it. No charge waits for an adjustment.
 
 use serde::{Deserialize, Serialize};
-use tagline_stream::{LogClocks, PositionTimers, SortedLists, State, Table, Time};
+use tagline_stream::{LogClocks, MAX_STAMP_LEAD, PositionTimers, SortedLists, State, Table, Time};
 
 use crate::adjustments::Adjustment;
 use crate::events::Id;
@@ -14,6 +14,8 @@ const NANOS_PER_SECOND: Time = 1_000_000_000;
 /// An adjustment counts the charges of so many seconds, starting with its own. One shard's positions can be two seconds
 /// ahead of another's, as after an election, and a refund that is sent once its charge has been read must still find it.
 const COUNTED_SECONDS: Time = 3;
+const _: () =
+    assert!(MAX_STAMP_LEAD.as_nanos() <= ((COUNTED_SECONDS - 1) * NANOS_PER_SECOND) as u128);
 /// Positions that are further ahead of the clocks than this hardly move until those have caught up.
 const MAX_LEAD_SECONDS: Time = 30;
 /// The most seconds of an advertiser's charges that one call lets go.

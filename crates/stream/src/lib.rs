@@ -31,7 +31,7 @@ pub use tagline_dataflow::{JobSpec, PlanError, Replacement, ReplacementSpec, Rep
 pub use tagline_dataflow::{NotWhole, whole_number};
 pub use tagline_dataflow::{RecordContents, RejectedRecord};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
-pub use tagline_log::Fullness;
+pub use tagline_log::{Fullness, MAX_STAMP_LEAD};
 pub use tagline_metadata::{Partitioner, Priority};
 pub use tagline_schema as schema;
 pub use tagline_state::Id;
