@@ -395,3 +395,23 @@ fn a_shorter_time_frees_the_state_that_was_written_under_the_longer_one() {
         assert!(left < 1_500.min(most / 3), "{most} became {left}: {insert}");
     }
 }
+
+/// The sink still has the pair that the join has forgotten, and takes it for another row of that key.
+#[test]
+#[should_panic(expected = "a deleted row is shown")]
+fn known_issue_a_joined_row_that_has_expired_and_come_again_is_deleted_for_good() {
+    let mut job = job(&format!(
+        "{TABLES} INSERT INTO upserted SELECT keyed.k, keyed.v FROM keyed JOIN u ON keyed.k = u.k"
+    ));
+    for second in 0..90 {
+        pass_log_time(&mut job, 1000 * second);
+        match second {
+            0 => send(&mut job, 0, (0, "keyed", 1, 100)),
+            50 => send(&mut job, 0, (50_000, "u", 1, 0)),
+            70 => send(&mut job, 0, (70_000, "keyed", 1, 90)),
+            80 => job.send_batch("keyed", 0, [(Some(&b"1"[..]), None)]),
+            _ => {}
+        }
+    }
+    assert_eq!(contents(job.take_records("o")), [""; 0], "a deleted row is shown");
+}
