@@ -10,6 +10,6 @@
 
 **Turned down.** Retracting at expiry would make a total fall as its rows expire, and leave an idle key with whichever rows went last. Keeping the rows would leave state without a bound although a bound was asked for.
 
-**Left.** If a joined row has expired, comes again and is then deleted, the result's stream can get its earlier version back in place of a deletion.
+**Left.** If a joined row has expired, comes again and is then deleted, the result's stream can get its earlier version back in place of a deletion. A test in `expiry.rs` that is expected to fail shows it. The sink cannot tell that version from another live row of the key. The join would have to tell the sink of each pair that it forgets.
 
 **Test.** `a_query_that_is_accepted_has_each_row_right_as_soon_as_all_have_come_again` in `crates/sql/tests/sql/expiring_changes.rs`, which excuses nothing, and the case of this name.

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use tagline_sql::{Action, Session};
+use tagline_stream::schema::{Format, SchemaId, SchemaTexts};
 
 use crate::harness::{contents, job, select, select_with_rejects};
 
@@ -112,13 +113,17 @@ fn such_a_table_needs_a_key_and_cannot_be_written() {
 
 #[test]
 fn a_tombstone_deletes_its_row_although_compaction_has_removed_the_event_before_it() {
-    let mut job = job(&format!(
-        "{TABLE} CREATE TABLE u (id INT PRIMARY KEY, name STRING); INSERT INTO u SELECT id, name FROM t"
-    ));
-    let events = [1, 2].map(|id| event("c", Value::Null, row(id, "a")).2);
-    job.send_batch("t", 0, events.iter().map(|it| (None, Some(it.as_bytes()))));
-    job.send_batch("t", 0, [(Some(&br#"{"id":1}"#[..]), None)]);
-    assert_eq!(contents(job.take_records("u")), [row(2, "a").to_string()]);
+    let avro = r#"{"type":"record","name":"Key","fields":[{"name":"id","type":"int"}]}"#;
+    for key in [&br#"{"id":1}"#[..], b"\0\0\0\0\x01\x02"] {
+        let mut job = job(&format!(
+            "{TABLE} CREATE TABLE u (id INT PRIMARY KEY, name STRING); INSERT INTO u SELECT id, name FROM t"
+        ));
+        job.register_schema(SchemaId::Id(1), SchemaTexts::new(Format::Avro, avro));
+        let events = [1, 2].map(|id| event("c", Value::Null, row(id, "a")).2);
+        job.send_batch("t", 0, events.iter().map(|it| (None, Some(it.as_bytes()))));
+        job.send_batch("t", 0, [(Some(key), None)]);
+        assert_eq!(contents(job.take_records("u")), [row(2, "a").to_string()]);
+    }
 }
 
 #[test]
