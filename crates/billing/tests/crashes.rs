@@ -65,8 +65,8 @@ fn results(job: &mut Rehearsal) -> Vec<String> {
     rows
 }
 
-fn start(tasks: u32) -> Rehearsal {
-    let params = [("attribution", "20s"), ("grace", "10s")];
+fn start(tasks: u32, horizon: &str) -> Rehearsal {
+    let params = [("attribution", "20s"), ("grace", "10s"), ("horizon", horizon)];
     let params = params.map(|(name, value)| (name.into(), value.into())).into();
     let spec =
         JobSpec { partitions: Some(PARTITIONS), tasks: Some(tasks), params, ..JobSpec::default() };
@@ -75,19 +75,33 @@ fn start(tasks: u32) -> Rehearsal {
 
 #[test]
 fn crashes_and_the_number_of_tasks_change_no_result() {
+    // No impression is left in the end, so the job must come to rest however often it crashes.
+    play("30s", usize::MAX);
+}
+
+#[test]
+fn nor_do_they_while_impressions_are_kept_beyond_the_grace() {
+    // Each new instance begins to move those out of its memory, so it never rests between crashes.
+    play("7days", 50);
+}
+
+fn play(horizon: &str, most_last_crashes: usize) {
     for (seed, tasks) in [(1, 2), (2, 5), (3, 13), (4, 1)] {
-        let mut calm = start(3);
+        let mut calm = start(3, horizon);
         drive(&mut calm, seed, |_| {});
         let expected = results(&mut calm);
         assert!(expected.iter().filter(|row| row.contains("amount")).count() > 2_000);
 
-        let (mut stormy, mut rng) = (start(tasks), SmallRng::seed_from_u64(seed));
+        let (mut stormy, mut rng) = (start(tasks, horizon), SmallRng::seed_from_u64(seed));
         drive(&mut stormy, seed, |job| match rng.random_range(0..100) {
             0 => job.crash(),
             1..15 => _ = job.step(),
             _ => {}
         });
-        while (0..4).all(|_| stormy.step()) {
+        for _ in 0..most_last_crashes {
+            if !(0..4).all(|_| stormy.step()) {
+                break;
+            }
             stormy.crash();
         }
         assert!(results(&mut stormy) == expected, "seed {seed}");

@@ -58,8 +58,6 @@ pub(super) struct Writing {
     /// The age at which the next attempt begins, once that is known.
     due_age: Option<Time>,
     is_put_off: bool,
-    /// The age at which this instance first asked whether a segment was due.
-    first_age: Option<Time>,
 }
 
 impl Writing {
@@ -205,10 +203,6 @@ impl BlockStore {
     /// How many blocks are to be archived now, if it is time for that.
     fn blocks_due(&self, archive: &mut Archive, tag: Tag) -> Option<usize> {
         let (age, archiving_age) = (self.clocks.age, self.archiving_age(archive)?);
-        // What is only kept beyond the grace can wait. A task that keeps failing would begin the same segment for ever.
-        if self.clocks.long_hold.is_some() && *archive.writing.first_age.get_or_insert(age) == age {
-            return None;
-        }
         // Tasks differ in their periods, so that they do not all write their segments at the same time.
         let full_ms = self.archive_period_ms();
         let period_ms = full_ms - full_ms * Time::from(tag.index() % 31) / 128;
