@@ -8,6 +8,8 @@
 
 **Fix.** Conditions are compared by their lineages. If one before an operator is new and one after it is gone, the old job finishes a deduplication's waiting rows, and any other operator's state is a loss. Conditions on an aggregate's value do not count, since they cannot move.
 
+The first fix advised adding the new condition in one replacement and removing the old one in the next. The tester of that fix showed in `moving-a-filter-in-two-steps-writes-dropped-rows` that the same rows then escape. So from format 23 on, the catalog records which operators were kept behind a stricter condition, and that lasts as long as their state.
+
 **Tests.** The parts named `moved` in `sql/tests/sql/mutated_replacements.rs`.
 
-**Cost.** Such a change takes two replacements, or `--allow-drop`.
+**Cost.** Such a change needs `--allow-drop`, even once the earlier rows have left the operator.

@@ -43,6 +43,12 @@ impl<'a> Verdict<'a> {
         self.pairs().filter(move |(old, _)| is_kept && (old.is_lasting() || keeps_transit))
     }
 
+    /// The name of the operator that gets its state, if that may then hold events which it would not have been given.
+    pub fn lax_heir(&self) -> Option<String> {
+        let new = &self.new.filter(|_| self.refusal.is_none())?.identity;
+        new.is_stricter_than(&self.old.identity).then(|| new.names[0].clone())
+    }
+
     /// The lasting stores that a kept operator no longer has.
     pub fn orphans(&self) -> impl Iterator<Item = &'a StoreEntry<'a>> {
         let is_kept = |old: &StoreEntry<'_>| self.pairs().any(|it| it.0.id == old.id);

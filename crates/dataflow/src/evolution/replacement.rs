@@ -8,7 +8,7 @@ use tagline_state::schema::facts::{escaped, values_of};
 
 use super::SchemaHistory;
 use super::description::Description;
-use super::manifest::{Manifest, sources_of};
+use super::manifest::{Manifest, OperatorEntry, sources_of};
 use super::matching::{Matching, Verdict};
 use super::succession::first_history;
 use crate::api::Definition;
@@ -21,6 +21,8 @@ use crate::plan::{JobSpec, PlannedJob};
 
 /// The first format in which an old job can go on reading its tables for the events that wait for those.
 const TABLE_WAIT_FORMAT: u32 = 23;
+/// The first in which the catalog says which states hold events that the job would now leave out.
+const LAX_STATES_FORMAT: u32 = 23;
 
 /// The job that is to take another's place.
 #[derive(Clone, Debug, Default)]
@@ -71,7 +73,10 @@ impl Replacement {
         if graphs[0].span.until != graphs[1].span.until {
             return refuse("the times between which a job reads are set when it first starts");
         }
-        let manifests = graphs.each_ref().map(Manifest::of);
+        let mut manifests = graphs.each_ref().map(Manifest::of);
+        for OperatorEntry { identity, .. } in &mut manifests[0].operators {
+            identity.is_lax = job.lineage.lax_states.contains(&identity.names[0]);
+        }
         let matching = Matching { old: &manifests[0], new: &manifests[1] };
         check_keys(matching)?;
         let mut verdicts = matching.verdicts();
@@ -128,6 +133,8 @@ impl Replacement {
         description.add_state(&verdicts);
         description.add_waiting_events(&verdicts, &old);
         let Description { changes, losses, .. } = description;
+        let lax_states = verdicts.iter().filter(|_| catalog.format() >= LAX_STATES_FORMAT);
+        let lax_states = lax_states.filter_map(Verdict::lax_heir).collect();
         let (from, carryover) = ((job.id, job.revision), format::encode(&carryover));
         let edit = Edit::ReplaceJob(ReplacementPlan {
             from,
@@ -135,6 +142,7 @@ impl Replacement {
             schema_history,
             carryover,
             compacted: Vec::new(),
+            lax_states,
         });
         Ok(Self { edit, changes, losses })
     }

@@ -61,28 +61,36 @@ pub struct OperatorIdentity {
     pub marks: BTreeSet<u64>,
     /// An operator that is known only by its name has none.
     pub feed: Option<Rc<dyn OperatorFeed>>,
+    /// Whether it may hold events from before a replacement made its feed stricter. The engine sets this.
+    pub is_lax: bool,
     /// The inputs all of whose records it needs, as it does those of a table.
     pub tables: BTreeSet<String>,
 }
 
-/// What comes before an operator and after it. Its methods take the feed of an old operator with the same essence.
+/// What comes before an operator and after it. Its methods take an old operator with the same essence.
 #[doc(hidden)]
 pub trait OperatorFeed: Any {
     /// Why that one's lasting state would mean something else here.
-    fn objection_to_state_of(&self, old: &dyn OperatorFeed) -> Option<String>;
+    fn objection_to_state_of(&self, old: &OperatorIdentity) -> Option<String>;
 
     /// Whether the events that wait for that one can be taken here.
-    fn takes_events_of(&self, old: &dyn OperatorFeed) -> bool;
+    fn takes_events_of(&self, old: &OperatorIdentity) -> bool;
+
+    /// Whether that one may hold events that would not have come here.
+    fn is_stricter_than(&self, old: &OperatorIdentity) -> bool;
 }
 
 impl OperatorIdentity {
     pub(crate) fn objection_to_state_of(&self, old: &Self) -> Option<String> {
-        self.feed.as_ref()?.objection_to_state_of(old.feed.as_deref()?)
+        self.feed.as_ref()?.objection_to_state_of(old)
     }
 
     pub(crate) fn takes_events_of(&self, old: &Self) -> bool {
-        let feeds = self.feed.as_deref().zip(old.feed.as_deref());
-        feeds.is_none_or(|(new, old)| new.takes_events_of(old))
+        self.feed.iter().all(|it| it.takes_events_of(old))
+    }
+
+    pub(crate) fn is_stricter_than(&self, old: &Self) -> bool {
+        self.feed.iter().any(|it| it.is_stricter_than(old))
     }
 }
 

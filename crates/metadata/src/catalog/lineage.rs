@@ -30,6 +30,9 @@ pub struct Lineage {
     /// The spaces of the streams that it read until a replacement.
     #[serde(with = "FieldSince::<23>")]
     pub former_inputs: BTreeSet<u32>,
+    /// See [`ReplacementPlan::lax_states`](crate::ReplacementPlan::lax_states).
+    #[serde(with = "FieldSince::<23>")]
+    pub lax_states: BTreeSet<String>,
     /// While one is under way, both generations have the same.
     pub rescale: Option<Rescale>,
 }

@@ -3,6 +3,8 @@
 //! Only a program that has both versions' code can judge what state goes over. The controller sees to it that
 //! this was judged against the job as it still is, and that each output has one writer throughout.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tagline_log::{FieldSince, Tag};
 
@@ -27,11 +29,15 @@ pub struct ReplacementPlan {
     /// The outputs that are to be compacted from now on.
     #[serde(with = "FieldSince::<23>")]
     pub compacted: Vec<String>,
+    /// The names of the states that may hold events which the new job would leave out before they came there.
+    #[serde(with = "FieldSince::<23>")]
+    pub lax_states: BTreeSet<String>,
 }
 
 impl Catalog {
     pub(super) fn replace_job(&self, next: &ReplacementPlan) -> Result<Vec<Change>, Rejection> {
-        let ReplacementPlan { from, plan, schema_history, carryover, compacted } = next.clone();
+        let ReplacementPlan { from, plan, schema_history, carryover, compacted, lax_states } =
+            next.clone();
         let old = self.known_job(&plan.name)?;
         if from != (old.id, old.revision) {
             return Err(Rejection::Outdated(plan.name));
@@ -71,6 +77,7 @@ impl Catalog {
             }),
         };
         let [old, mut new] = generations(old, rescale, first_space, plan);
+        new.lineage.lax_states = lax_states;
         if self.format() >= 23 {
             let used = old.plan.streams.iter().zip(&old.stream_spaces);
             new.lineage

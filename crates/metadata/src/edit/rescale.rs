@@ -276,8 +276,7 @@ fn last_event<'a>(
 /// Deletes the old generation, if there is one, and keeps only the changelogs that are `needed`. Every
 /// worker is sent a job that changes, so later on that waits until it frees a whole space.
 fn settle(catalog: &Catalog, job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
-    let Lineage { clock_space, changelogs, rejects_anchor, former_inputs, rescale, .. } =
-        job.lineage.clone();
+    let Lineage { changelogs, rescale, .. } = job.lineage.clone();
     let spaces = |tags: &BTreeSet<Tag>| BTreeSet::from_iter(tags.iter().map(|it| it.space())).len();
     let frees_space = needed.is_subset(&changelogs) && spaces(&needed) < spaces(&changelogs);
     if rescale.is_none() && !frees_space {
@@ -285,14 +284,7 @@ fn settle(catalog: &Catalog, job: &Job, needed: BTreeSet<Tag>) -> Vec<Change> {
     }
     let moved = needed.iter().filter(|&&it| catalog.format() >= 22 && catalog.times_moved(it) > 0);
     let homes = moved.map(|&it| (it, catalog.shards_of([it].into_iter()).collect())).collect();
-    let lineage = Lineage {
-        clock_space,
-        changelogs: needed,
-        homes,
-        rejects_anchor,
-        former_inputs,
-        rescale: None,
-    };
+    let lineage = Lineage { changelogs: needed, homes, rescale: None, ..job.lineage.clone() };
     let old = rescale.map(|rescale| rescale.from.id);
     let freed = old.into_iter().flat_map(|old| catalog.free_outputs(old, job));
     freed.chain([Job { lineage, ..job.clone() }.into()]).chain(old.map(Change::JobGone)).collect()

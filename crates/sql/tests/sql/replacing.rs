@@ -451,3 +451,20 @@ fn reprocessing_takes_no_earlier_pause_for_idleness() {
     pause(&mut job);
     assert_eq!(contents(job.take_records("r")), [r#"{"n":1}"#; 3]);
 }
+
+#[test]
+fn a_condition_cannot_move_in_front_of_held_rows_in_several_steps_either() {
+    let pairs = |front: usize, behind: &str| {
+        let join = "SELECT a.id AS x, b.id AS y FROM s a JOIN s b ON a.k = b.k";
+        statements(FRONTS[front], &format!("appended SELECT x, y FROM ({join}) {behind}"))
+    };
+    let mut job = job(&pairs(0, "WHERE x + y > 0"));
+    for step in [pairs(1, "WHERE x + y > 0"), pairs(1, "WHERE x + y > 0 AND x + y < 99")] {
+        assert_eq!(replace(&mut job, &step, None).losses, [""; 0]);
+        job.run();
+    }
+    let losses = replace(&mut job, &pairs(1, "WHERE x + y < 99"), None).losses;
+    assert!(losses.len() == 1 && losses[0].contains("escape both"), "{losses:?}");
+    job.run();
+    assert_eq!(replace(&mut job, &pairs(1, ""), None).losses, [""; 0]);
+}

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 
-use tagline_stream::OperatorFeed;
+use tagline_stream::{OperatorFeed, OperatorIdentity};
 
 use super::lineage::{Digest, Traced, digest};
 
@@ -55,11 +55,11 @@ impl Feed {
         old.sides.iter().zip(&self.sides).map(<[_; 2]>::from)
     }
 
-    /// Whether a row that has passed the old conditions before it, and passes the new ones after it, may be one that
-    /// both queries leave out.
-    fn lets_rows_escape(&self, old: &Self) -> bool {
-        self.side_pairs(old).any(|[was, now]| !now.conditions.is_subset(&was.conditions))
-            && !old.later_conditions.is_subset(&self.later_conditions)
+    /// Whether a row that it holds, and that passes the new conditions after it, may be one that every query so far
+    /// leaves out.
+    fn lets_rows_escape(&self, old: &OperatorIdentity) -> bool {
+        self.is_stricter_than(old)
+            && !feed_of(old).later_conditions.is_subset(&self.later_conditions)
     }
 
     fn may_have_swapped_sides(&self, old: &Self) -> bool {
@@ -92,13 +92,14 @@ fn may_be_swapped(one: [&Side; 2], other: [&Side; 2]) -> bool {
     !is_known || is_passed(0, 1) || is_passed(1, 0)
 }
 
-fn same_type(other: &dyn OperatorFeed) -> &Feed {
-    <dyn Any>::downcast_ref(other).expect("a query replaces only a query")
+fn feed_of(operator: &OperatorIdentity) -> &Feed {
+    let feed = operator.feed.as_deref().and_then(|it| <dyn Any>::downcast_ref(it));
+    feed.expect("a query replaces only a query")
 }
 
 impl OperatorFeed for Feed {
-    fn objection_to_state_of(&self, old: &dyn OperatorFeed) -> Option<String> {
-        let old = same_type(old);
+    fn objection_to_state_of(&self, operator: &OperatorIdentity) -> Option<String> {
+        let old = feed_of(operator);
         if let Holding::ForTable(_) = self.holding {
             // It keeps the table's versions, whatever rows it gets.
             return None;
@@ -110,10 +111,9 @@ impl OperatorFeed for Feed {
             format!("it had the rows of {was}, and would get those of {now} in their place")
         } else if self.may_have_swapped_sides(old) {
             "two of its sides differ only in their conditions, and may have changed places".into()
-        } else if matches!(self.holding, Holding::InState) && self.lets_rows_escape(old) {
-            "a condition before it is new and one after it is gone, so rows that it holds could escape both \
-             (make two replacements of that, and add the new condition first)"
-                .into()
+        } else if matches!(self.holding, Holding::InState) && self.lets_rows_escape(operator) {
+            "it may hold rows from before a condition in front of it, and a condition after it is gone, so those could \
+                 escape both (keep the one after it)".into()
         } else if self.renumbers_streams(old) {
             "it knows the streams of its rows by their places in the query, which would change (keep them in \
              their order, and name new ones last)"
@@ -123,16 +123,23 @@ impl OperatorFeed for Feed {
         })
     }
 
-    fn takes_events_of(&self, old: &dyn OperatorFeed) -> bool {
-        let old = same_type(old);
+    fn takes_events_of(&self, operator: &OperatorIdentity) -> bool {
+        let old = feed_of(operator);
         let has_same_columns = self.side_pairs(old).all(|[was, now]| was.columns == now.columns);
         match (old.holding, self.holding) {
             // One of the two must stay the same, or a row would be treated as by neither query.
             (Holding::ForTable([before, after]), Holding::ForTable([now_before, now_after])) => {
                 let has_streams = self.side_pairs(old).all(|[was, now]| was.streams == now.streams);
-                has_same_columns && has_streams && (before == now_before || after == now_after)
+                has_same_columns
+                    && has_streams
+                    && (before == now_before && !operator.is_lax || after == now_after)
             }
-            _ => has_same_columns && !self.lets_rows_escape(old),
+            _ => has_same_columns && !self.lets_rows_escape(operator),
         }
+    }
+
+    fn is_stricter_than(&self, old: &OperatorIdentity) -> bool {
+        let mut sides = self.side_pairs(feed_of(old));
+        old.is_lax || sides.any(|[was, now]| !now.conditions.is_subset(&was.conditions))
     }
 }
