@@ -6,7 +6,7 @@
 
 **Cause.** Compaction goes by partition. A key that moves leaves its old row for good.
 
-**Fix.** A start does not grow a compacted output that has records. An `INSERT` that takes over a table reads it first, and is refused if a key is in another partition than the job would choose.
+**Fix.** A start does not grow a compacted output that has records. An `INSERT` that takes over a table reads it first, and is refused if a key is in another partition than the job would choose. A job places Avro and Protobuf keys by their JSON, which no client does, so it takes over no such table of several partitions from clients. The tester of the first fix found that in `taken-over-table-with-avro-keys-keeps-old-rows`.
 
 **Tests.** Both cases.
 

@@ -10,4 +10,6 @@
 
 **Tests.** `groups`, `last_rows` and `upserts` in `sql/tests/sql/mutated_replacements.rs`.
 
+That test changes each part of a query in turn, alone and in pairs, and demands a loss or the rows of an undisturbed job. When the bugs were planted again, it first missed three. Leaving an input counted as a loss and so excused wrong groups, keys that only the faulty job wrote were not compared, and one query pruned the column whose condition moved.
+
 **Cost.** Moving a query to another stream needs `--allow-drop`, or two replacements with a `UNION ALL` between them.

@@ -76,6 +76,11 @@ impl Insert {
         })
     }
 
+    /// Whether it writes its keys as Avro or Protobuf. Their partitions then go by their JSON, and not by their bytes.
+    pub fn has_binary_keys(&self) -> bool {
+        self.spec.params.contains_key(KEY_FORMAT_PARAM)
+    }
+
     /// Whether a job with these parameters has the values of all that the statement's session has set.
     pub fn has_settings_of(&self, params: &tagline_stream::Params) -> bool {
         let mut settings = self

@@ -143,17 +143,19 @@ fn replace(old: &str, new: &str, change: &str) -> Option<String> {
     let (mut job, mut reference) = (start(old), start(new));
     let read_before = existing(&job);
     let common = &read_before & &existing(&reference);
-    let [before, _] =
+    let [before, expected_before] =
         [(&mut job, &read_before), (&mut reference, &common)].map(|(job, streams)| {
             send(job, streams, 0, true);
             job.take_records("r")
         });
     let spec =
         ReplacementSpec { job: JobSpec { partitions: None, ..spec(new) }, reprocesses: false };
-    let losses = match job.replace_with(SQL, &spec) {
+    let mut losses = match job.replace_with(SQL, &spec) {
         Ok(replacement) => replacement.losses,
         Err(refusal) => return Some(refusal.to_string()),
     };
+    // The old job has read all of its input, so only a loss of state excuses other rows.
+    losses.retain(|it| !it.starts_with("no longer reads"));
     job.run();
     let [(written, rejects), (expected, _)] =
         [&mut job, &mut reference].map(|it| finish(it, &read_before));
@@ -163,9 +165,11 @@ fn replace(old: &str, new: &str, change: &str) -> Option<String> {
             |records: &[Written]| BTreeSet::from_iter(records.iter().map(|it| it.key.clone()));
         assert!(!keys(&before).is_disjoint(&keys(&written)), "{change}: the keys have other bytes");
         if losses.is_empty() {
-            let touched = keys(&expected);
-            let all = before.into_iter().chain(written).filter(|it| touched.contains(&it.key));
-            assert_eq!(contents(all.collect()), contents(expected), "{change}");
+            let touched = &keys(&expected) | &keys(&written);
+            let [found, expected] = [[before, written], [expected_before, expected]].map(|all| {
+                contents(all.concat().into_iter().filter(|it| touched.contains(&it.key)).collect())
+            });
+            assert_eq!(found, expected, "{change}");
         }
     } else if losses.is_empty() {
         assert!(expected.len() > 1, "{change} shows nothing");
@@ -238,7 +242,7 @@ fn joins_of_two_streams() {
 #[test]
 fn running_sums() {
     let select = format!(
-        "id, n {{=|+ 0}} FROM (SELECT id, paid, COUNT(*) OVER (PARTITION BY {{k|j}} ORDER BY {{time:ts|early}}
+        "10 * id + paid, n {{=|+ 0}} FROM (SELECT id, paid, COUNT(*) OVER (PARTITION BY {{k|j}} ORDER BY {{time:ts|early}}
          ROWS {{2|3}} PRECEDING) AS n FROM s) WHERE {MOVING_BACK}"
     );
     Template::new(MOVING_FRONT, APPENDED, &select).check();

@@ -52,8 +52,17 @@ pub(super) async fn check_places_of_keys(
     let (mut reader, mut unpacker) = (read_compacted(client, spec, None), Unpacker::new());
     while let Some(slices) = reader.try_next().await? {
         for slice in slices {
-            for record in unpacker.records(Batch::parse(&slice.data)?)? {
+            let batch = Batch::parse(&slice.data)?;
+            if insert.has_binary_keys() && batch.is_from_job() {
+                continue;
+            }
+            for record in unpacker.records(batch)? {
                 let Some(key) = record?.key else { continue };
+                ensure!(
+                    !insert.has_binary_keys(),
+                    "{name} has records that clients may have written, and a job chooses other partitions for Avro \
+                     and Protobuf keys than clients do. Their old rows would stay for good, so insert into another table"
+                );
                 let (found, own) =
                     (slice.tag.index(), Partitioner::Murmur2.partition(key, stream.partitions()));
                 ensure!(
