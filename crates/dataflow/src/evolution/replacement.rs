@@ -19,10 +19,9 @@ use crate::plan::binding::Binding;
 use crate::plan::carryover::{Carryover, KeptStore};
 use crate::plan::{JobSpec, PlannedJob};
 
-/// The first format in which an old job can go on reading its tables for the events that wait for those.
-const TABLE_WAIT_FORMAT: u32 = 23;
-/// The first in which the catalog says which states hold events that the job would now leave out.
-const LAX_STATES_FORMAT: u32 = 23;
+/// The first format in which an old job can read its tables on for the events that wait for those, and in which the
+/// catalog remembers what replacements have done.
+const HISTORY_FORMAT: u32 = 23;
 
 /// The job that is to take another's place.
 #[derive(Clone, Debug, Default)]
@@ -115,7 +114,8 @@ impl Replacement {
             && (graphs[0].identify.is_some() || graphs[0].fixed == graphs[1].fixed);
         carryover.watermarks =
             kept_watermarks(matching, is_same_code, &verdicts, &carryover.positions);
-        if catalog.format() >= TABLE_WAIT_FORMAT {
+        let has_format = catalog.format() >= HISTORY_FORMAT;
+        if has_format {
             let wait = carryover.finished_joins(&graphs[0]).map(|it| it.wait).max();
             carryover.table_wait = wait;
         }
@@ -133,7 +133,7 @@ impl Replacement {
         description.add_state(&verdicts);
         description.add_waiting_events(&verdicts, &old);
         let Description { changes, losses, .. } = description;
-        let lax_states = verdicts.iter().filter(|_| catalog.format() >= LAX_STATES_FORMAT);
+        let lax_states = verdicts.iter().filter(|_| has_format);
         let lax_states = lax_states.filter_map(Verdict::lax_heir).collect();
         let (from, carryover) = ((job.id, job.revision), format::encode(&carryover));
         let edit = Edit::ReplaceJob(ReplacementPlan {
@@ -143,6 +143,7 @@ impl Replacement {
             carryover,
             compacted: Vec::new(),
             lax_states,
+            reprocesses: spec.reprocesses && has_format,
         });
         Ok(Self { edit, changes, losses })
     }

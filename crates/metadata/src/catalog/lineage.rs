@@ -33,6 +33,9 @@ pub struct Lineage {
     /// See [`ReplacementPlan::lax_states`](crate::ReplacementPlan::lax_states).
     #[serde(with = "FieldSince::<23>")]
     pub lax_states: BTreeSet<String>,
+    /// The [revision](Job::revision) with which it last began to read its inputs again.
+    #[serde(with = "FieldSince::<23>")]
+    pub reprocessed_at: Option<u32>,
     /// While one is under way, both generations have the same.
     pub rescale: Option<Rescale>,
 }
@@ -170,6 +173,11 @@ impl Job {
     /// The replacement of which it is either generation, if one is under way.
     pub fn replacement(&self) -> Option<&ReplacedJob> {
         self.lineage.rescale.as_ref()?.replaced.as_ref()
+    }
+
+    /// Whether its last change was a replacement that read its inputs again.
+    pub fn has_reprocessed(&self) -> bool {
+        self.lineage.reprocessed_at == Some(self.revision)
     }
 
     /// The code that a worker needs for its tasks. Those that replace a job read its state with its own code.

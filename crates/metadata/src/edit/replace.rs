@@ -32,12 +32,22 @@ pub struct ReplacementPlan {
     /// The names of the states that may hold events which the new job would leave out before they came there.
     #[serde(with = "FieldSince::<23>")]
     pub lax_states: BTreeSet<String>,
+    /// Whether the new job reads all of its inputs again.
+    #[serde(with = "FieldSince::<23>")]
+    pub reprocesses: bool,
 }
 
 impl Catalog {
     pub(super) fn replace_job(&self, next: &ReplacementPlan) -> Result<Vec<Change>, Rejection> {
-        let ReplacementPlan { from, plan, schema_history, carryover, compacted, lax_states } =
-            next.clone();
+        let ReplacementPlan {
+            from,
+            plan,
+            schema_history,
+            carryover,
+            compacted,
+            lax_states,
+            reprocesses,
+        } = next.clone();
         let old = self.known_job(&plan.name)?;
         if from != (old.id, old.revision) {
             return Err(Rejection::Outdated(plan.name));
@@ -78,6 +88,7 @@ impl Catalog {
         };
         let [old, mut new] = generations(old, rescale, first_space, plan);
         new.lineage.lax_states = lax_states;
+        new.lineage.reprocessed_at = reprocesses.then_some(old.revision + 1);
         if self.format() >= 23 {
             let used = old.plan.streams.iter().zip(&old.stream_spaces);
             new.lineage

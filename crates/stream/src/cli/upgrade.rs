@@ -165,6 +165,10 @@ impl UpgradeArgs {
                 return ReplaceRequest::rejoin(admin, &job, &catalog, **wait).await;
             } else if !self.reprocess {
                 return Ok(format!("{name} runs {code} with these parameters already"));
+            } else if job.has_reprocessed() {
+                return Ok(format!(
+                    "{name} has read its input again already. To do that once more, remove it, and start it with --reprocess"
+                ));
             }
         }
         let graph = definition.build(&params)?;

@@ -50,6 +50,11 @@ async fn a_changed_query_keeps_the_sums_and_drops_nothing_unless_it_is_told_to()
     sql(&cluster, &["--replace"], counted).unwrap();
     sql(&cluster, &["--replace", "--allow-drop", "--reprocess"], counted).unwrap();
     expect_sum(&cluster, 10).await;
+    let shown = sql(&cluster, &["--replace", "--allow-drop", "--reprocess"], counted).unwrap();
+    assert!(
+        shown.contains("does not read its input again") && !shown.contains("replaced"),
+        "{shown}"
+    );
 }
 
 #[tokio::test]

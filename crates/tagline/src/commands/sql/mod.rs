@@ -194,7 +194,7 @@ impl Executor {
                     if self.jobs.reprocess && !jobs.reprocess {
                         let name = insert.spec.name.as_deref().unwrap_or_default();
                         line(format_args!(
-                            "{name} has not changed, so it does not read its input again"
+                            "{name} has not changed, so it does not read its input again. To have it do so, remove it first"
                         ))?;
                     }
                     jobs.replace(admin().await?, &insert).await?;

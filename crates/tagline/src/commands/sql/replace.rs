@@ -36,10 +36,12 @@ fn runs(job: &Job, insert: &Insert) -> bool {
 }
 
 impl Options {
-    /// Those for one of so many statements. A job that has not changed reads its input again only if it is the only one.
+    /// Those for one of so many statements. A job that has not changed reads its input again only if it is the only one,
+    /// and has not just done so. The command may only be repeated because it was interrupted.
     pub fn for_one_of(self, inserts: usize, insert: &Insert, catalog: &Catalog) -> Self {
         let job = insert.spec.name.as_deref().and_then(|it| catalog.job(it));
-        let is_left_alone = inserts > 1 && job.is_some_and(|job| runs(job, insert));
+        let is_left_alone =
+            job.is_some_and(|job| (inserts > 1 || job.has_reprocessed()) && runs(job, insert));
         Self { reprocess: self.reprocess && !is_left_alone, ..self }
     }
 
