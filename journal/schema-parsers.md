@@ -1,6 +1,6 @@
 # Why the parsers of schemas are our own
 
-Records are read by tables that our own parsers build from a schema's text. `apache-avro` is now only an oracle in tests, and protox serves only the registry and the writers.
+Records are read by tables that our own parsers build from a schema's text. `apache-avro` is now only an oracle in tests and a check during upgrades from format 22, and protox serves only the registry and the writers.
 
 ## The problem
 
@@ -15,7 +15,7 @@ Only the chosen ones were built. The others were weighed by reading the librarie
 | Option | Verdict |
 | --- | --- |
 | Strip defaults and docs, and give the rest to `apache-avro` | Its rule for names is set once for a whole process, its parser for one reference after another is private, and it drops `connect.name`. Mending all that in the JSON takes a parser. |
-| **Build Avro's table from its JSON** | Chosen. Compatibility and SQL's columns use the same table, so a dependency is gone. |
+| **Build Avro's table from its JSON** | Chosen. Compatibility and SQL's columns use the same table. |
 | Strip options and rename fields, and give the rest to protox | Stripping needs a tokenizer and most of the grammar. The renamed fields would have to be mapped back, and the library would still number a text's messages its own way. |
 | **Parse what a `.proto` file says about bytes** | Chosen. It passes over options, ranges and services. A descriptor is decoded by prost, and both forms go through one resolver. |
 | Use that parser for the registry too | A digest and a descriptor for clients need the options. So protox stays there, behind a linear scan. |

@@ -11,3 +11,4 @@ Fixed. It was found by the tester of data formats and connectors, and the case i
 **The test** is `what_changes_no_byte_of_avro_stops_at_most_a_registration` in `crates/schema/src/tests/parsing.rs`.
 
 **The cost, and what is left.** A new schema's defaults are checked only for their kind of JSON, and not in depth.
+A tester showed that a new node could register a schema whose clicks an old worker then rejected. So in format 22 the registry also asks the old library (`registry/src/format_22.rs`).

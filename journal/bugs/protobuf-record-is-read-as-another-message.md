@@ -10,4 +10,4 @@ Fixed. It was found by the tester of data formats and connectors, and the case i
 
 **The test** is `a_protobuf_id_stands_for_one_numbering_of_messages_in_either_form` in `crates/registry/src/tests.rs`.
 
-**The cost, and what is left.** Records that were written with the compiler's indexes under the id of such a text are now read by the text's. The bytes cannot tell which was meant.
+**The cost, and what is left.** The first fix renumbered stored texts too, and a tester showed that an upgrade then read Python's stored charges as refunds. The bytes cannot tell which was meant, so each schema now records its numbering, and one that was stored before format 23 keeps the compiler's. Java's records under such an id are still misread. A Rust job may not write a message that has two numberings.

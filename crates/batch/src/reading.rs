@@ -9,9 +9,9 @@ pub enum Reading {
     /// or a decimal stays as it is written.
     #[default]
     Plain,
-    /// The same, also for what Connect names. A date outside the years 1 to 9999 is the number that stands for it.
+    /// The same, also for what Connect names in its envelope. In Avro that stays as it is written, since it may be a key.
     Text,
-    /// The same, but such a date is an error, unless its number counts milliseconds.
+    /// The same, also in Avro. A date outside the years 1 to 9999 is an error, unless its number counts milliseconds.
     Time,
     /// A date, a time or a Protobuf enum is the number that stands for it. Protobuf's times count milliseconds.
     Number,

@@ -141,7 +141,7 @@ impl SchemaClient {
                 Err(_) => None,
             },
             Ok(SchemaAnswer::Absent(ids)) => ids,
-            Err(SchemaLookupError::Refused(why)) if !self.is_lenient => {
+            Err(SchemaLookupError::Refused(why)) if !self.is_lenient && !schemas.is_guess(id) => {
                 return Err(SchemaLookupError::Refused(format!(
                     "a record needs the schema {id}: {why}"
                 )));

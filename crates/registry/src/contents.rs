@@ -1,5 +1,6 @@
 //! What the registry holds, and the entries of its log. A copy of it is cheap.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use tagline_log::{FieldSince, Stamp, VariantSince};
-use tagline_schema::{Format, Parsed, SchemaId, SchemaTexts, Source};
+use tagline_schema::{Format, Parsed, SchemaId, SchemaTexts, Source, with_entries_last};
 
 use crate::compatibility::Level;
 use crate::error::{RegistryError, Result};
@@ -81,6 +82,14 @@ pub struct Schema {
     pub digest: Digest,
     /// What names it in a record's header. It is the digest, unless the schema was imported with another.
     pub guid: Digest,
+    /// See [`ENTRIES_LAST`](tagline_schema::ENTRIES_LAST). Records of the schemas of earlier formats keep their meaning.
+    #[serde(with = "FieldSince::<23>")]
+    pub has_entries_last: bool,
+}
+
+/// A schema's text as it is parsed.
+pub fn numbered(text: &str, has_entries_last: bool) -> Cow<'_, str> {
+    if has_entries_last { with_entries_last(text) } else { text.into() }
 }
 
 impl Schema {
@@ -210,7 +219,11 @@ impl Contents {
         // Only a copied schema can be over the limits. It then does not compile.
         let references = self.resolve(&schema.references).unwrap_or_default();
         let references = references.into_iter().map(|it| (it.0.into(), it.1.into())).collect();
-        Some(SchemaTexts { format: schema.format, text: schema.text.clone(), references })
+        Some(SchemaTexts {
+            format: schema.format,
+            text: numbered(&schema.text, schema.has_entries_last).into(),
+            references,
+        })
     }
 
     /// The subjects that have or had the schema.
@@ -313,8 +326,8 @@ impl Contents {
     }
 
     pub fn parse_stored(&self, id: u32) -> Result<Whole> {
-        let Schema { format, text, references, .. } = &*self.schemas[&id];
-        self.parse(*format, text, references)
+        let Schema { format, text, references, has_entries_last, .. } = &*self.schemas[&id];
+        self.parse(*format, &numbered(text, *has_entries_last), references)
     }
 }
 
@@ -351,8 +364,14 @@ mod tests {
             (Contents::default(), |number: u32| u128::from(number).to_be_bytes());
         for id in [3, 4, 9] {
             let (text, references) = Default::default();
-            let schema =
-                Schema { format: Format::Avro, text, references, digest: guid(id), guid: guid(id) };
+            let schema = Schema {
+                format: Format::Avro,
+                text,
+                references,
+                digest: guid(id),
+                guid: guid(id),
+                has_entries_last: false,
+            };
             contents.apply(Change::AddSchema { id, schema: Arc::new(schema), is_imported: true });
         }
         for (id, first, last) in [(0, 0, 2), (5, 5, 8), (8, 5, 8)] {

@@ -12,6 +12,7 @@ mod canonical;
 mod compatibility;
 mod contents;
 mod error;
+mod format_22;
 mod ids;
 mod readers;
 mod rights;

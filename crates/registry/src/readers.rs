@@ -159,7 +159,9 @@ impl Desk {
                 (Err(refusal), _) => Err(refusal),
                 (Ok(()), Some(follower)) => follower.register(&self.store, subject, texts).await?,
                 (Ok(()), None) => {
-                    let offer = Offer::new(texts.format, texts.text.clone());
+                    let is_in_format_22 = self.store.log.is_in_format_22();
+                    let offer =
+                        Offer { is_in_format_22, ..Offer::new(texts.format, texts.text.clone()) };
                     let (author, subject) = (caller.clone(), subject.to_owned());
                     let register = move |it: &Contents, clock| {
                         rules::register(it, clock, &author, &subject, &offer)

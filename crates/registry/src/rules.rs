@@ -6,8 +6,9 @@ use tagline_schema::{Format, Parsed};
 
 use crate::canonical::{digests, with_short_maps};
 use crate::compatibility::{Level, conflicts};
-use crate::contents::{Change, Contents, Digest, Mode, Reference, Schema, Whole};
+use crate::contents::{Change, Contents, Digest, Mode, Reference, Schema, Whole, numbered};
 use crate::error::{RegistryError, Result};
+use crate::format_22;
 use crate::ids::{IdClock, MAX_ID};
 use crate::rights::Caller;
 
@@ -32,6 +33,8 @@ pub struct Offer {
     pub guid: Option<Digest>,
     /// Whether its sender numbers Protobuf's messages as if no entry of a map were spelled out.
     pub is_normalized: bool,
+    /// Whether the cluster may still have readers of that format.
+    pub is_in_format_22: bool,
 }
 
 /// An offer that has been parsed.
@@ -44,8 +47,8 @@ pub struct Examined {
 impl Offer {
     /// A schema that refers to no other, and is not imported.
     pub fn new(format: Format, text: String) -> Self {
-        let (references, id, version, guid, is_normalized) = Default::default();
-        Self { format, text, references, id, version, guid, is_normalized }
+        let (references, id, version, guid, is_normalized, is_in_format_22) = Default::default();
+        Self { format, text, references, id, version, guid, is_normalized, is_in_format_22 }
     }
 
     /// Finds its references, which the caller must be allowed to see.
@@ -67,18 +70,22 @@ impl Offer {
     /// Fails if records could not be read by it. It may still break its language's rules.
     pub fn examine(&self, contents: &Contents, caller: &Caller) -> Result<Examined> {
         let (format, references) = (self.format, self.find_references(contents, caller)?);
-        let (mut text, mut whole) =
-            (self.text.clone(), contents.parse(format, &self.text, &references)?);
+        let has_entries_last = format == Format::Protobuf && !self.is_in_format_22;
+        let parse =
+            |text: &str| contents.parse(format, &numbered(text, has_entries_last), &references);
+        let (mut text, mut whole) = (self.text.clone(), parse(&self.text)?);
         if let Parsed::Protobuf(file, slots) = &whole.parsed
             && self.is_normalized
+            && has_entries_last
             && let Some(short) = with_short_maps(file, slots)
         {
-            (whole, text) = (contents.parse(format, &short, &references)?, short);
+            (whole, text) = (parse(&short)?, short.clone());
         }
         let digests = digests(&text, &whole, &references)?;
         let is_taken = contents.id_of(&digests.stored).is_some();
         let guid = self.guid.unwrap_or(if is_taken { digests.identity } else { digests.stored });
-        let schema = Schema { format, text, references, digest: digests.stored, guid };
+        let schema =
+            Schema { format, text, references, digest: digests.stored, guid, has_entries_last };
         Ok(Examined { schema, whole, identity: digests.identity })
     }
 
@@ -117,6 +124,10 @@ impl Examined {
     /// Whether the schema with this id is this one, whatever digest it was stored with.
     fn is(&self, contents: &Contents, id: u32) -> bool {
         let Schema { text, references, .. } = &*contents.schemas[&id];
+        let ids = |references: &[Reference]| Vec::from_iter(references.iter().map(|it| it.id));
+        if *text == self.schema.text && ids(references) == ids(&self.schema.references) {
+            return true;
+        }
         let stored = contents.parse_stored(id).and_then(|it| digests(text, &it, references));
         stored.is_ok_and(|it| it.identity == self.identity)
     }
@@ -223,6 +234,9 @@ pub fn register(
     };
     if version > MAX_ID {
         return Err(RegistryError::InvalidVersion(version.to_string()));
+    }
+    if offer.is_in_format_22 && !contents.schemas.contains_key(&id) {
+        format_22::check_readable(contents, &new.schema, &new.whole)?;
     }
     let Examined { schema, identity, .. } = new;
     let (mut changes, mut keys) = (Vec::new(), vec![identity, schema.guid]);

@@ -34,6 +34,7 @@ fn protobuf(text: &str) -> Offer {
 }
 
 fn index_of_sale(text: &str) -> Option<MessagePath> {
+    let text = &tagline_schema::with_entries_last(text);
     let source = Source { format: Format::Protobuf, text, references: &[] };
     Decoder::compile(&source).unwrap().message_named("Events.Sale")
 }
@@ -96,6 +97,7 @@ fn a_copy_from_a_followed_registry_can_be_imported_although_it_could_not_be_regi
         references: Vec::new(),
         digest,
         guid: digest,
+        has_entries_last: false,
     };
     contents.apply(Change::AddSchema { id: 1, schema: Arc::new(copy), is_imported: true });
     contents.apply(Change::SetMode { subject: String::new(), mode: Some(Mode::Import) });
@@ -123,4 +125,22 @@ fn a_version_that_a_deleted_schema_refers_to_is_never_deleted_for_good() {
     );
     let refusal = Err(RegistryError::Referenced("money".into(), 1, vec![id]));
     assert_eq!(outcomes, [Ok(vec![1]), Ok(vec![1]), Ok(vec![1]), refusal]);
+}
+
+#[test]
+fn in_format_22_a_schema_means_what_its_workers_take_it_for_and_keeps_that_meaning() {
+    let (mut contents, old) =
+        (Contents::default(), |offer| Offer { is_in_format_22: true, ..offer });
+    let id = register(&mut contents, "e", &old(protobuf(EVENTS))).unwrap();
+    assert_eq!(register(&mut contents, "e", &protobuf(EVENTS)), Ok(id));
+    let decoder = contents.texts(id).unwrap().decoder().unwrap();
+    assert_eq!(decoder.message_named("Events.Sale"), Some(MessagePath::new(&[0, 1])));
+
+    let avro = r#"{"type":"record","name":"R","fields":[{"name":"größe","type":"long"}]}"#;
+    let variant = protobuf("import 'confluent/type/variant.proto';");
+    for (subject, offer) in [("a", Offer::new(Format::Avro, avro.into())), ("p", variant)] {
+        assert!(register(&mut contents, subject, &old(offer.clone())).is_err());
+        register(&mut contents, subject, &offer).unwrap();
+    }
+    register(&mut contents, "b", &old(Offer::new(Format::Avro, r#""long""#.into()))).unwrap();
 }

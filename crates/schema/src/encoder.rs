@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use tagline_batch::varint;
 
 use crate::avro::Avro;
-use crate::{Decoder, Parsed, SchemaError, Source, protobuf};
+use crate::{Decoder, Parsed, SchemaError, Source, protobuf, with_entries_last};
 
 /// Writes records of one type, each in Confluent's frame.
 #[derive(Debug)]
@@ -59,6 +59,13 @@ impl Encoder {
                 let path = Decoder::compile(source)?.message_named(message);
                 let (found, path) = (protobuf::message_in(&file, message).zip(path))
                     .ok_or_else(|| SchemaError(format!("the schema has no message {message}")))?;
+                let last =
+                    Decoder::compile(&Source { text: &with_entries_last(source.text), ..*source })?;
+                if last.message_named(message).as_ref() != Some(&path) {
+                    return Err(SchemaError(format!(
+                        "consumers number {message} in two ways; declare it before any map or group beside it"
+                    )));
+                }
                 let indexes = if path.indexes() == [0] { &[] } else { path.indexes() };
                 varint::put(&mut frame, indexes.len() as i64);
                 indexes.iter().for_each(|&it| varint::put(&mut frame, it.into()));

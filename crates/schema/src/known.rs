@@ -14,6 +14,7 @@ pub struct Schemas {
     known: BTreeMap<SchemaId, Decoder>,
     absent: BTreeSet<SchemaId>,
     absent_ranges: Vec<RangeInclusive<SchemaId>>,
+    pub(crate) guess: Option<SchemaId>,
 }
 
 impl Schemas {
@@ -39,6 +40,12 @@ impl Schemas {
             true => _ = self.absent.insert(*ids.start()),
             false => self.absent_ranges.push(ids),
         }
+    }
+
+    /// Whether this id was last wanted only because a key begins as one with a guid does. One binary key in 256 does, and
+    /// serializers put guids in headers, so no reader waits for such a schema if it is in doubt.
+    pub fn is_guess(&self, id: SchemaId) -> bool {
+        self.guess == Some(id)
     }
 
     /// Call this before reading records that may have been logged since the registry answered.

@@ -54,7 +54,7 @@ pub use framing::{Framed, MessagePath, SchemaId};
 pub use known::Schemas;
 pub use layout::Scratch;
 pub use limits::{MAX_SCHEMA_BYTES, NameBudget};
-pub use parse::{Format, Parsed, SchemaError, Source};
+pub use parse::{ENTRIES_LAST, Format, Parsed, SchemaError, Source, with_entries_last};
 pub use projection::{Column, Projection};
 pub use protobuf::MessageSlot;
 pub use reader::{BareType, Binary, RecordReader, Unread};

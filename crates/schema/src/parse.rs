@@ -4,6 +4,7 @@
 //! and the writers need all of it, and also whether it keeps its language's rules. [`Source::parse`] gives that, and
 //! fails only if the records could not be read.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use prost_reflect::FileDescriptor;
@@ -14,6 +15,18 @@ use crate::Decoder;
 use crate::avro::Avro;
 use crate::protobuf::{Files, Protobuf};
 use crate::{MAX_SCHEMA_BYTES, MessageSlot};
+
+/// The start of a `.proto` text whose records number its declared messages first, and then those that its maps and
+/// groups imply, as Confluent's serializers do. Otherwise each is numbered where it stands, as in a descriptor.
+pub const ENTRIES_LAST: &str = "/* tagline: entries last */ ";
+
+/// The text with [`ENTRIES_LAST`], if that can make a difference.
+pub fn with_entries_last(text: &str) -> Cow<'_, str> {
+    match text.contains('{') && (text.contains("map") || text.contains("group")) {
+        true => format!("{ENTRIES_LAST}{}", text.trim_start_matches('\u{feff}')).into(),
+        false => text.into(),
+    }
+}
 
 /// The language of a schema.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -106,7 +119,7 @@ impl Source<'_> {
     }
 
     pub(crate) fn check_size(&self) -> Result<(), SchemaError> {
-        match self.text.len() {
+        match self.text.strip_prefix(ENTRIES_LAST).unwrap_or(self.text).len() {
             ..=MAX_SCHEMA_BYTES => Ok(()),
             bytes => Err(SchemaError(format!(
                 "the schema has {bytes} bytes, and the limit is {MAX_SCHEMA_BYTES}"

@@ -127,6 +127,11 @@ impl RecordReader {
         let met = self.types.iter().find(|it| it.id == id);
         let decoder = match met.map_or_else(|| schemas.decoder(id), |it| Ok(&it.decoder)) {
             Err(Unread::Bad(_)) if object.is_some() => return Ok(None),
+            Err(wish @ Unread::Wants(_)) => {
+                let is_guess = self.header == Framed::KEY_HEADER && is_prefixed && !is_read_as_json;
+                schemas.guess = is_guess.then_some(id);
+                return Err(wish);
+            }
             decoder => decoder?,
         };
         if decoder.format() == Format::Json && is_read_as_json {

@@ -68,7 +68,7 @@ fn simplify<'a>(value: Value<'a>, reading: &Reading) -> Result<Value<'a>> {
         (Value::Symbol(_, number), Reading::Number) => Value::Signed(number.into()),
         (Value::Symbol(name, _), _) => Value::Text(name.as_bytes()),
         (Value::Time(time), Reading::Number)
-        | (Value::ConnectsTime(time), Reading::Number | Reading::Plain) => {
+        | (Value::ConnectsTime(time), Reading::Number | Reading::Plain | Reading::Text) => {
             Value::Signed(time.count)
         }
         (Value::Time(time) | Value::ConnectsTime(time), Reading::Milliseconds) => {
@@ -125,9 +125,7 @@ pub(crate) fn write<'a>(
         },
         Value::Json(json) => out.extend_from_slice(json.as_bytes()),
         Value::Nested(nested)
-            if layout.is_scaled_decimal(nested.ty)
-                && *reading != Reading::Plain
-                && !reading.has_members() =>
+            if layout.is_scaled_decimal(nested.ty) && *reading == Reading::Number =>
         {
             let (mut unscaled, mut scale) = (&[][..], 0);
             layout.members(nested, None, pass, |_, part| {

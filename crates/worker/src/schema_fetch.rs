@@ -30,6 +30,8 @@ pub(super) struct SchemaFetch {
     cause: String,
     /// Whether the task's report is to have that.
     is_reported: bool,
+    /// Whether a schema that is in doubt counts as absent.
+    is_guess: bool,
 }
 
 impl SchemaFetch {
@@ -75,6 +77,7 @@ impl SchemaFetch {
             answer: None,
             cause: "no node answers".into(),
             is_reported: false,
+            is_guess: task.schemas().is_guess(id),
         });
         if now < fetch.retry_at {
             return;
@@ -111,6 +114,9 @@ impl SchemaFetch {
                 Some(Err(ids.unwrap_or(self.id..=self.id)))
             }
             Some(Reply::Schema(SchemaAnswer::Unknown(cause))) => (self.cause = cause, None).1,
+            Some(Reply::Schema(SchemaAnswer::Refused(_))) if self.is_guess => {
+                Some(Err(self.id..=self.id))
+            }
             Some(Reply::Schema(SchemaAnswer::Refused(cause))) => {
                 (self.cause, pause) = (cause, LONG_PAUSE);
                 None

@@ -1,9 +1,11 @@
 //! Turning Avro and Protobuf into the JSON that suits the table's columns. From there on, a record is like any other.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::de::IgnoredAny;
 use serde_json::json;
 use tagline_batch::{Headers, KeyFormat, Unframed};
 use tagline_metadata::{Admin, SchemaClient, SchemaLookupError};
@@ -24,7 +26,7 @@ pub struct BinaryRows {
     stream: String,
     client: SchemaClient,
     schemas: Schemas,
-    /// For the keys that may be any bytes, and so must not stop the sink for a schema that may have been lost.
+    /// For the keys that a row does not depend on. They may be any bytes, and must not stop the sink for a schema that may have been lost.
     lenient: (SchemaClient, Schemas),
     bare_type: Option<BareType>,
     /// When the catalog was asked for that, if the answer still holds.
@@ -141,7 +143,8 @@ impl BinaryRows {
             decoded.shown_key = Some(text.into());
         }
         let mut key_columns = columns.iter().filter(|it| it.is_key && !it.is_coordinate());
-        let is_needed = row.value.is_none() && key_columns.clone().all(|it| it.kind != Kind::Bytes);
+        let is_needed = readers.keys.identify(schemas, key, headers).is_err()
+            && !decoded.value.as_deref().is_some_and(|it| has_fields(it, key_columns.clone()));
         let (client, schemas) =
             if is_needed { (client, schemas) } else { (&mut lenient.0, &mut lenient.1) };
         // Any bytes may begin as a frame does, and beside JSON they need not wait for the registry.
@@ -161,6 +164,13 @@ impl BinaryRows {
         }
         Ok(Ok(decoded))
     }
+}
+
+/// Whether a value has all of these columns, so that the row does not depend on its key.
+fn has_fields<'c>(value: &[u8], mut columns: impl Iterator<Item = &'c Column>) -> bool {
+    let fields =
+        serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(Unframed::new(value).json());
+    fields.is_ok_and(|fields| columns.all(|column| fields.keys().any(|it| column.is_called(it))))
 }
 
 fn may_be_binary(row: &Row) -> bool {

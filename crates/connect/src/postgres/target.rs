@@ -126,6 +126,7 @@ fn kind(oid: Oid, modifier: i32) -> Kind {
         Some(Type::TIMESTAMP) => Kind::Timestamp,
         Some(Type::DATE) => Kind::Date,
         Some(Type::TIME) => Kind::Time,
+        Some(Type::INTERVAL | Type::TIMETZ) => Kind::OtherTime,
         Some(Type::BYTEA) => Kind::Bytes,
         Some(Type::INT2 | Type::INT4 | Type::INT8) => Kind::Integer,
         Some(Type::NUMERIC | Type::FLOAT4 | Type::FLOAT8) => Kind::Number,

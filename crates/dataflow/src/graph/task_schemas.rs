@@ -47,6 +47,11 @@ impl TaskSchemas {
         }
     }
 
+    /// See [`Schemas::is_guess`].
+    pub fn is_guess(&mut self, id: SchemaId) -> bool {
+        self.of_feed().is_guess(id)
+    }
+
     pub(crate) fn enter(&mut self, feed: InputGroup) {
         self.feed = Some(feed);
     }

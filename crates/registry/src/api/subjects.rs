@@ -62,7 +62,7 @@ pub async fn look_up(
     call: Call,
     Body(body): Body<SchemaBody>,
 ) -> Result<Answer> {
-    let offer = body.into_offer(&call.options)?;
+    let offer = body.into_offer(&call.options, registry.store.log.is_in_format_22())?;
     let search = |contents: &Contents, (call, offer): &Wish| {
         let Call { caller, subject, options, .. } = call;
         contents.existing_versions(subject, options.deleted)?;
@@ -77,7 +77,7 @@ pub async fn register(
     Body(body): Body<SchemaBody>,
 ) -> Result<Answer> {
     call.caller.check(Right::Write, &call.subject)?;
-    let offer = body.into_offer(&call.options)?;
+    let offer = body.into_offer(&call.options, registry.store.log.is_in_format_22())?;
     let wish = Arc::new((call, offer));
     let search = |contents: &Contents, (call, offer): &Wish| {
         Ok(offer.examine(contents, &call.caller)?.known(contents, &call.subject, offer))
@@ -102,7 +102,7 @@ pub async fn test(
     call: Call,
     Body(body): Body<SchemaBody>,
 ) -> Result<Answer> {
-    let offer = body.into_offer(&call.options)?;
+    let offer = body.into_offer(&call.options, registry.store.log.is_in_format_22())?;
     let Call { caller, subject, version, names_version, .. } = call;
     let found = registry.read(move |contents| {
         let whole = offer.examine(contents, &caller)?.whole;

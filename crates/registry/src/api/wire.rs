@@ -186,7 +186,7 @@ struct ReferenceBody {
 }
 
 impl SchemaBody {
-    pub fn into_offer(self, options: &Options) -> Result<Offer> {
+    pub fn into_offer(self, options: &Options, is_in_format_22: bool) -> Result<Offer> {
         let invalid = |reason: String| Err(RegistryError::InvalidSchema(reason));
         let format = match self.schema_type.unwrap_or_default().to_uppercase().as_str() {
             "" | "AVRO" => Format::Avro,
@@ -221,6 +221,7 @@ impl SchemaBody {
             version: positive(self.version),
             guid: self.guid.as_deref().filter(|_| id.is_some()).and_then(parse_guid),
             is_normalized: options.normalize && id.is_none(),
+            is_in_format_22,
         })
     }
 }

@@ -53,6 +53,11 @@ impl ControlShard {
         Ok(catalog.map_err(|_| Failure::Unknown)?.followed_registry.clone())
     }
 
+    /// Whether the cluster may have readers of that format, as far as the node knows.
+    pub fn is_in_format_22(&self) -> bool {
+        self.check_has(crate::format_22::LENIENT_FORMAT).is_err()
+    }
+
     /// Fails unless the node knows that the cluster has this format.
     pub fn check_has(&self, format: u32) -> Result<()> {
         match self.catalog.borrow().format() >= format {

@@ -49,6 +49,9 @@ pub struct End {
 /// One record, with its stamp and offset.
 pub type Stored = (Stamp, u64, Bytes);
 
+/// An entry that may have been saved, with the end that it was to follow and the answer that it stands for.
+type Sent<T> = (End, Bytes, T);
+
 /// The registry's tag.
 pub trait Log: Send + Sync + 'static {
     /// Fails if the cluster may not have a registry yet.
@@ -162,10 +165,10 @@ impl<L: Log> Store<L> {
         self.log.check_format()?;
         let (decide, mut obstacle) = (Arc::new(decide), RegistryError::from(Failure::Unknown));
         let attempts = async {
-            let _turn = self.writing.lock().await;
+            let (_turn, mut sent) = (self.writing.lock().await, Vec::new());
             loop {
                 let began = Instant::now();
-                let pause = match self.attempt(caller, Arc::clone(&decide)).await {
+                let pause = match self.attempt(caller, Arc::clone(&decide), &mut sent).await {
                     Ok(Some(answer)) => return Ok(answer),
                     // Of the nodes that race, one gets a head start of more than an attempt takes.
                     Ok(None) => {
@@ -185,8 +188,13 @@ impl<L: Log> Store<L> {
         &self,
         caller: &Caller,
         decide: Arc<impl Fn(&Contents, IdClock) -> Result<Decision<T>> + Send + Sync + 'static>,
+        sent: &mut Vec<Sent<T>>,
     ) -> Result<Option<T>> {
         let (contents, end) = self.catch_up().await?;
+        // A deletion that has been saved unheard would otherwise be refused for its own effect.
+        if let saved @ Some(_) = self.take_saved(sent, end).await? {
+            return Ok(saved);
+        }
         let seen = contents.clone();
         let (answer, changes) = self.log.compute(move || decide(&seen, end.clock)).await?;
         if changes.is_empty() {
@@ -196,14 +204,25 @@ impl<L: Log> Store<L> {
         let entry = Entry { previous: end.stamp, offset: end.offset, user, changes };
         let data = Bytes::from(format::encode(&entry));
         check_room(&contents, entry.user.as_deref(), data.len() as u64)?;
-        match self.log.append(end.stamp, data.clone()).await {
+        sent.push((end, data.clone(), answer));
+        match self.log.append(end.stamp, data).await {
             Err(Failure::Refused(Refusal::Replaced)) => return Ok(None),
             outcome => outcome?,
         }
-        // It counts only if it came to the offset that it names.
         let (_, now) = self.catch_up().await?;
-        let saved = self.log.read(end.stamp, now.stamp).await?;
-        Ok(saved.first().is_some_and(|it| (it.1, &it.2) == (end.offset, &data)).then_some(answer))
+        self.take_saved(sent, now).await
+    }
+
+    /// The answer of the entry that has been saved, if one has. It counts only if it came to the offset that it names.
+    async fn take_saved<T>(&self, sent: &mut Vec<Sent<T>>, now: End) -> Result<Option<T>> {
+        let Some(after) = sent.iter().map(|it| it.0.stamp).min().filter(|&it| it < now.stamp)
+        else {
+            return Ok(None);
+        };
+        let saved = self.log.read(after, now.stamp).await?;
+        let is_saved =
+            |(end, data, _): &Sent<T>| saved.iter().any(|it| (it.1, &it.2) == (end.offset, data));
+        Ok(sent.iter().position(is_saved).map(|at| sent.swap_remove(at).2))
     }
 }
 

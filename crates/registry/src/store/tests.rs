@@ -242,3 +242,19 @@ async fn a_user_at_the_limit_is_refused_and_others_are_not() {
     register(&store, &user("ann"), "s1", &large(1)).await.unwrap();
     register(&store, &user("bob"), "last", &large(99)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_whose_answer_is_lost_is_not_refused_for_its_own_effect() {
+    for seed in 0..200 {
+        let log = FaultyLog::new(seed, 0.0);
+        let store = Store::new(log.clone(), Contents::default());
+        register(&store, &Caller(None), "s", &record(1, "long")).await.unwrap();
+        log.0.lock().fault_rate = 0.1;
+        let outcome =
+            store.change(&Caller(None), |it, _| rules::delete_subject(it, "s", false)).await;
+        assert!(
+            matches!(outcome, Ok(_) | Err(RegistryError::Unavailable(_))),
+            "seed {seed}: {outcome:?}"
+        );
+    }
+}

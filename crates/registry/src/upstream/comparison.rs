@@ -58,7 +58,7 @@ impl Follower {
         let found =
             found.with_context(|| format!("that registry lacks what its schema {id} refers to"))?;
         let mut theirs = Contents::default();
-        for (id, schema) in found.into_schemas(id)? {
+        for (id, schema) in found.into_schemas(id, contents.schemas[&id].has_entries_last)? {
             theirs.apply(Change::AddSchema { id, schema: Arc::new(schema), is_imported: true });
         }
         let both = contents.texts(id).zip(theirs.texts(id)).context("a schema has vanished")?;

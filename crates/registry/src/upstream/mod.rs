@@ -154,7 +154,8 @@ impl Follower {
         if let Wanted::Latest(subject) = name {
             subjects.insert(subject.into());
         }
-        let schemas = Found { root, ids, referenced }.into_schemas(id)?;
+        let schemas =
+            Found { root, ids, referenced }.into_schemas(id, !store.log.is_in_format_22())?;
         let decide =
             move |contents: &Contents, _| Ok(((), changes(contents, &schemas, id, &subjects)));
         store.change(&Caller(None), decide).await?;
@@ -291,11 +292,15 @@ impl Follower {
 
 impl Found {
     /// `id` is that of the root.
-    fn into_schemas(mut self, id: u32) -> anyhow::Result<BTreeMap<u32, Schema>> {
+    fn into_schemas(
+        mut self,
+        id: u32,
+        has_entries_last: bool,
+    ) -> anyhow::Result<BTreeMap<u32, Schema>> {
         self.referenced.insert(id, self.root);
         self.referenced
             .into_iter()
-            .map(|(id, it)| Ok((id, it.into_schema(id, &self.ids)?)))
+            .map(|(id, it)| Ok((id, it.into_schema(id, &self.ids, has_entries_last)?)))
             .collect()
     }
 }
@@ -307,7 +312,12 @@ impl FetchedReference {
 }
 
 impl Fetched {
-    fn into_schema(self, id: u32, ids: &BTreeMap<String, u32>) -> anyhow::Result<Schema> {
+    fn into_schema(
+        self,
+        id: u32,
+        ids: &BTreeMap<String, u32>,
+        has_entries_last: bool,
+    ) -> anyhow::Result<Schema> {
         let resolve = |it: FetchedReference| {
             let (id, version) = (*ids.get(&it.path())?, it.version.unsigned_abs());
             Some(Reference { name: it.name, subject: it.subject, version, id })
@@ -322,7 +332,8 @@ impl Fetched {
         let digest = Schema::digest_of_copy(id);
         let guid = self.guid.and_then(|it| uuid::Uuid::try_parse(&it).ok());
         let guid = guid.map_or(digest, uuid::Uuid::into_bytes);
-        Ok(Schema { format, text: self.schema, references, digest, guid })
+        let has_entries_last = has_entries_last && format == Format::Protobuf;
+        Ok(Schema { format, text: self.schema, references, digest, guid, has_entries_last })
     }
 }
 

@@ -1,7 +1,6 @@
 //! Takes from a `.proto` file what says how its records are encoded, and passes over options, ranges and services.
 //!
-//! The result is a descriptor whose names are not resolved. As in Confluent's serializers, the messages that a text
-//! declares are numbered first, and those that its maps and groups imply come after them.
+//! The result is a descriptor whose names are not resolved.
 
 use prost_reflect::prost_types::field_descriptor_proto::{Label, Type};
 use prost_reflect::prost_types::{
@@ -10,8 +9,8 @@ use prost_reflect::prost_types::{
 };
 
 use super::scan::{error_at, tokens};
-use crate::SchemaError;
 use crate::limits::NameBudget;
+use crate::{ENTRIES_LAST, SchemaError};
 
 type Result<T> = std::result::Result<T, SchemaError>;
 
@@ -41,6 +40,15 @@ impl Scope {
 }
 
 impl<'a> Parser<'a> {
+    /// Where the messages go that maps and groups imply.
+    fn implied<'s>(&self, scope: &'s mut Scope) -> &'s mut Vec<DescriptorProto> {
+        if self.text.starts_with(ENTRIES_LAST) {
+            &mut scope.implied
+        } else {
+            &mut scope.own.nested_type
+        }
+    }
+
     fn peek(&self) -> &'a str {
         self.rest.first().copied().unwrap_or_default()
     }
@@ -222,7 +230,8 @@ impl<'a> Parser<'a> {
             self.map(scope)?
         } else if self.eat("group") {
             let (name, number) = (self.word()?, self.number()?);
-            scope.implied.push(self.message(name)?);
+            let group = self.message(name)?;
+            self.implied(scope).push(group);
             let field = typed(name.into(), &name.to_ascii_lowercase(), number);
             FieldDescriptorProto { r#type: Some(Type::Group as i32), ..field }
         } else {
@@ -245,7 +254,7 @@ impl<'a> Parser<'a> {
         let capital = |word: &str| word.split_at_checked(1).map(|it| it.0.to_uppercase() + it.1);
         let words = name.split('_').map(|it| capital(it).unwrap_or_else(|| it.into()));
         let entry = String::from_iter(words) + "Entry";
-        scope.implied.push(DescriptorProto {
+        self.implied(scope).push(DescriptorProto {
             name: Some(entry.clone()),
             field: vec![key, value],
             options: Some(map_entry()),

@@ -2,7 +2,6 @@
 //! of them is taken too. `FUZZ_SEEDS=1000000` runs longer.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use prost_reflect::FieldDescriptor;
 use rand::SeedableRng;
 
 use super::*;
@@ -80,14 +79,7 @@ fn protobuf_texts() {
         if file.is_ok_and(|it| pool.add_file_descriptor_proto(it).is_ok()) {
             let descriptor = BASE64_STANDARD.encode(pool.files().next().unwrap().encode_to_vec());
             let (own, librarys) = (decoder.expect(&text), compile(Format::Protobuf, &descriptor));
-            // Only the indexes of the messages beside one that a map or a group implies may differ.
-            let may_differ = pool.all_messages().any(|it| {
-                let is_implied = |it: FieldDescriptor| it.is_map() || it.is_group();
-                it.fields().any(is_implied)
-                    && it.child_messages().len() > 1
-                    && it.child_messages().any(|it| !it.is_map_entry())
-            });
-            assert!(own.has_layout_of(&librarys) || may_differ, "{text}");
+            assert!(own.has_layout_of(&librarys), "{text}");
         }
     });
 }

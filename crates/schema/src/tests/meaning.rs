@@ -137,7 +137,7 @@ fn a_frame_names_the_schema_and_the_message_before_the_value_or_in_a_header() {
         (&[0][..], Ok(r#"{"a":7}"#)),
         (&[2, 0], Ok(r#"{"a":7}"#)),
         (&[2, 2], Ok(r#"{"b":7,"m":{}}"#)),
-        (&[4, 2, 0], Ok(r#"{"c":7}"#)),
+        (&[4, 2, 2], Ok(r#"{"c":7}"#)),
         (&[2, 4], Err(DecodeError::NoSuchMessage)),
         (&[1], Err(DecodeError::NoSuchMessage)),
     ] {
@@ -151,7 +151,7 @@ fn a_frame_names_the_schema_and_the_message_before_the_value_or_in_a_header() {
     }
     assert_eq!([&b"{}"[..], &[8, 7], &[0, 0], &[]].map(Framed::parse), [None; 4]);
     let named = ["ads.v1.B.C", "B.C", "A", "C"].map(|it| decoder.message_named(it));
-    let nested = Some(MessagePath::new(&[1, 0]));
+    let nested = Some(MessagePath::new(&[1, 1]));
     assert_eq!(named, [nested.clone(), nested, Some(MessagePath::default()), None]);
 }
 
@@ -181,7 +181,7 @@ fn what_connect_names_in_avro_reads_as_it_does_in_its_envelope() {
         let decoder = field(&json!({"type": "long", "connect.name": name}));
         let envelope =
             json!({"schema": {"type": "int64", "name": name}, "payload": 20_822}).to_string();
-        for reading in [Reading::Plain, Reading::Text, Reading::Time, Reading::Number] {
+        for reading in [Reading::Plain, Reading::Time, Reading::Number] {
             let plain =
                 tagline_batch::decode_logical_types(envelope.as_bytes(), |_| reading.clone());
             let plain = plain.unwrap().unwrap_or(envelope.clone());
@@ -189,6 +189,8 @@ fn what_connect_names_in_avro_reads_as_it_does_in_its_envelope() {
             assert_eq!(read_as(&decoder, &long(20_822), reading).as_bytes(), expected, "{name}");
         }
     }
+    let day = field(&json!({"type": "int", "connect.name": "io.debezium.time.Date"}));
+    assert_eq!(read_as(&day, &long(20_822), Reading::Text), "20822");
     let parts = json!([{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}]);
     let decimal =
         field(&json!({"type": "record", "name": tagline_batch::SCALED_DECIMAL, "fields": parts}));

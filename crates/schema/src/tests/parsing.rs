@@ -79,18 +79,16 @@ fn what_changes_no_byte_of_protobuf_rejects_no_record() {
 }
 
 #[test]
-fn a_text_numbers_the_entries_of_maps_last_and_a_descriptor_where_they_are() {
+fn the_entries_of_maps_are_numbered_last_only_in_a_text_that_says_so() {
     let text = "syntax = 'proto3'; message Events { map<string, string> labels = 1; message Sale {} message Refund {} }";
     let Ok(Parsed::Protobuf(file, _)) = protobuf(text).parse() else { panic!() };
     let descriptor = BASE64_STANDARD.encode(file.encode_to_vec());
-    for (text, index) in [(text, 0), (&descriptor, 1)] {
+    for (text, index) in [(&*crate::with_entries_last(text), 0), (text, 1), (&descriptor, 1)] {
         let path = compile(Format::Protobuf, text).message_named("Events.Sale");
         assert_eq!(path, Some(MessagePath::new(&[0, index])));
-        let (encoder, mut out) =
-            (crate::Encoder::compile(&protobuf(text), "Events.Sale", 7), Vec::new());
-        encoder.unwrap().encode(b"{}", &mut out).unwrap();
-        assert_eq!(out[5..], [4, 0, 2 * index as u8]);
     }
+    let encoder = |message| crate::Encoder::compile(&protobuf(text), message, 7);
+    assert!(encoder("Events").is_ok() && encoder("Events.Sale").is_err());
 }
 
 #[test]

@@ -136,3 +136,14 @@ fn a_schema_that_does_not_compile_rejects_no_record() {
     assert!(error.0.ends_with("--give-up-schema 7`"), "{error}");
     assert_eq!(read(&mut reader, &mut schemas, b"\0\0\0\0\x07\0"), Err(Unread::Wants(ID)));
 }
+
+#[test]
+fn a_guid_at_the_start_of_a_key_is_only_a_guess() {
+    let (id, mut schemas) = (SchemaId::Guid([1; 16]), Schemas::default());
+    for (mut reader, is_guess) in
+        [(RecordReader::of_keys(None), true), (RecordReader::of_values(None, None), false)]
+    {
+        assert_eq!(read(&mut reader, &mut schemas, &[1; 32]), Err(Unread::Wants(id)));
+        assert_eq!(schemas.is_guess(id), is_guess);
+    }
+}

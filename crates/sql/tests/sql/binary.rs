@@ -154,10 +154,7 @@ fn sample(rng: &mut SmallRng, name: &str, depth: u32) -> Sample {
             second * 1_000_000,
             format!("1970-01-01 00:00:{second:02}").into(),
         ),
-        6 => {
-            time("STRING", "MicroDuration", second * 1_000_000, format!("00:00:{second:02}").into())
-        }
-        7 => time("BIGINT", "NanoTimestamp", second, second.into()),
+        6 | 7 => time("BIGINT", "NanoTimestamp", second, second.into()),
         _ => {
             let cents = rng.random_range(-8_000_000..8_000_000_i32);
             Sample {

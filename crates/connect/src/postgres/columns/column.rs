@@ -34,6 +34,8 @@ pub enum Kind {
     Timestamp,
     Date,
     Time,
+    /// An interval, or a time of day with an offset.
+    OtherTime,
     Bytes,
     Integer,
     /// Any other number.
@@ -79,7 +81,9 @@ impl Kind {
             Self::Json => Reading::Plain,
             Self::Integer | Self::Number => Reading::Number,
             Self::Bytes => Reading::Bytes,
-            Self::Timestamptz | Self::Timestamp | Self::Date | Self::Time => Reading::Time,
+            Self::Timestamptz | Self::Timestamp | Self::Date | Self::Time | Self::OtherTime => {
+                Reading::Time
+            }
             Self::Varchar(_) | Self::Truncating(_) | Self::EscapedText | Self::Other => {
                 Reading::Text
             }
@@ -94,7 +98,7 @@ pub fn as_identifier(name: &str) -> &str {
 
 impl Column {
     /// Whether it has this name, in any case and as Postgres cuts it.
-    pub(super) fn is_called(&self, name: &str) -> bool {
+    pub fn is_called(&self, name: &str) -> bool {
         let name = as_identifier(name);
         self.name.eq_ignore_ascii_case(name)
             || !name.is_ascii() && self.name.to_lowercase() == name.to_lowercase()
