@@ -6,8 +6,8 @@
 
 **Cause.** The transaction's `AddPartitionsToTxn` had not arrived, so the abort was taken for one of the last transaction, which was committed.
 
-**Fix.** librdkafka's abort succeeds if nothing is open. That library never aborts a transaction whose commit has an unknown outcome. Others may, and must not be told that a committed transaction was aborted, so they still get the error.
+**Not fixed.** A new coordinator cannot tell this abort from that of a commit whose answer was lost. To let it succeed for librdkafka [doubled a record](librdkafka-is-told-that-a-committed-transaction-is-aborted.md), and was undone. Kafka's first protocol gives the same error. The program must start a new producer.
 
-**A second way.** The case then still failed in 2 of 16 runs. If a batch loses its connection during an abort, librdkafka queues it again and never sends it, so the abort waits until the batch and the transaction have both timed out. That abort got `PRODUCER_FENCED`, as in Kafka. It now succeeds, since the transaction is aborted and no other producer has the id, and librdkafka goes on under a new epoch. The wait is the library's own.
+**A second way.** With that attempt, the case still failed in 2 of 16 runs. If a batch loses its connection during an abort, librdkafka queues it again and never sends it, so the abort waits until the batch and the transaction have both timed out. That abort got `PRODUCER_FENCED`, as in Kafka. It now succeeds, since the transaction is aborted and no other producer has the id, and librdkafka goes on under a new epoch. The wait is the library's own.
 
-**Tests.** The case, `an_abort_of_librdkafka_succeeds_if_its_transaction_never_opened` and `a_transaction_that_has_timed_out_can_be_aborted_unless_its_producer_has_been_replaced`.
+**Tests.** The case, which is expected to fail, and `a_transaction_that_has_timed_out_can_be_aborted_unless_its_producer_has_been_replaced`.

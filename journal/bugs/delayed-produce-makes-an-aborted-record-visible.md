@@ -10,7 +10,7 @@
 
 A connection shows that by repeating a batch that was refused on it, which a client that has given it up never does. KafkaJS repeats a request that has timed out on the same connection, so its connection is closed instead.
 
-Sarama is exempt. With the rule, six of ten runs of Sarama 1.45 failed a transaction soon after an abort, with no fault, because its retries overtake its later batches. It takes a new epoch after a failed batch if its `Version` is 2.5 or later. With an earlier one, its delayed batch can still land in the next transaction.
+Sarama and librdkafka are believed on the newest connection through which they have sent batches, since the retry [broke](retries-after-an-abort-break-clients.md) both. librdkafka reuses the numbers of a batch that it has given up, so a late one that gets in first makes the next transaction fail, unless that begins with the very same batch. Any further late batch behind such a one can still be committed. With the rule, six of ten runs of Sarama 1.45 failed a transaction soon after an abort, with no fault, because its retries overtake its later batches. It takes a new epoch after a failed batch if its `Version` is 2.5 or later. With an earlier one, its delayed batch can still land in the next transaction.
 
 **Options that fail.** To close every client's connection after an abort would be simpler. But librdkafka doubles its pause between connections up to ten seconds, so a program that often aborts would crawl. KIP-890 raises the epoch at each abort, but only Java and franz-go speak it.
 

@@ -1,5 +1,7 @@
 //! AddPartitionsToTxn: opens a transaction's slots on the partitions' shards. Later versions are for brokers only.
 
+use std::collections::BTreeSet;
+
 use kafka_protocol::ResponseError::{self, OperationNotAttempted};
 use kafka_protocol::messages::add_partitions_to_txn_response::{
     AddPartitionsToTxnPartitionResult, AddPartitionsToTxnTopicResult,
@@ -48,5 +50,6 @@ async fn add(
     let holder = call.caller.holder(&request.v3_and_below_transactional_id, id, epoch)?;
     let catalog = call.broker.catalog();
     let tags = Vec::from_iter(tags.into_iter().map(|tag| (tag, catalog.home(tag))));
-    call.broker.transactions.add(holder, call.arrival(&tags), &tags).await
+    // Sarama names the partitions in another order at each try.
+    call.broker.transactions.add(holder, call.arrival(BTreeSet::from_iter(&tags)), &tags).await
 }

@@ -1,6 +1,6 @@
 //! EndTxn: answered once all of a commit can be read, or all of an abort has been dropped.
 
-use kafka_protocol::ResponseError::{InvalidTxnState, TransactionalIdAuthorizationFailed};
+use kafka_protocol::ResponseError::TransactionalIdAuthorizationFailed;
 use kafka_protocol::messages::{EndTxnRequest, EndTxnResponse};
 
 use super::RequestContext;
@@ -33,12 +33,6 @@ async fn end(call: &RequestContext<'_>, request: &EndTxnRequest) -> Result<(), T
             if transactions.claim(holder.name, holder.owner).await? == holder.owner =>
         {
             end().await
-        }
-        // Its last transaction is committed, and the next has not reached the coordinator.
-        Err(TransactionError::Code(InvalidTxnState))
-            if !request.committed && call.caller.library.lock().never_aborts_a_commit() =>
-        {
-            Ok(())
         }
         outcome => outcome,
     }

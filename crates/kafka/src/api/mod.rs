@@ -350,13 +350,22 @@ impl RequestContext<'_> {
 
     /// How a transactional request came, given all that it asks.
     fn arrival(&self, content: impl Hash) -> Arrival {
-        let (key, client_id) = (self.header.request_api_key, self.header.client_id.as_deref());
-        let library = *self.caller.library.lock();
+        let key = self.header.request_api_key;
+        // KafkaJS sends these only once, whatever the answer.
+        let is_never_repeated = [EndTxnRequest::KEY, AddOffsetsToTxnRequest::KEY].contains(&key)
+            && self.may_be_kafkajs();
         Arrival {
             via: self.caller.via(),
             digest: FxBuildHasher.hash_one((key, content)),
-            is_never_repeated: library.never_repeats(key, self.version(), client_id.unwrap_or("")),
+            is_never_repeated,
         }
+    }
+
+    fn may_be_kafkajs(&self) -> bool {
+        self.caller
+            .library
+            .lock()
+            .may_be_kafkajs(self.version(), self.header.client_id.as_deref().unwrap_or(""))
     }
 
     /// Versions before `first` do not know the error that says that a producer has been replaced.

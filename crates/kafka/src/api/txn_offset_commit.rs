@@ -2,7 +2,7 @@
 
 use futures::future::try_join;
 use kafka_protocol::ResponseError::{
-    self, CoordinatorLoadInProgress, InvalidProducerEpoch, ProducerFenced,
+    self, CoordinatorLoadInProgress, InvalidProducerEpoch, ProducerFenced, UnknownTopicOrPartition,
 };
 use kafka_protocol::messages::txn_offset_commit_response::{
     TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
@@ -33,8 +33,12 @@ pub async fn serve(
         }));
     }
     let saved = save(call, &request, offsets).await;
-    let saved =
-        saved.map_err(|error| if error == ProducerFenced { InvalidProducerEpoch } else { error });
+    let saved = saved.map_err(|error| match error {
+        ProducerFenced => InvalidProducerEpoch,
+        // It is the only error after which KafkaJS sends this request again.
+        CoordinatorLoadInProgress if call.may_be_kafkajs() => UnknownTopicOrPartition,
+        _ => error,
+    });
 
     let mut checks = checks.into_iter();
     let topics = request.topics.into_iter().map(|topic| {

@@ -1,6 +1,6 @@
 //! Which library a client is built on, and how each one behaves.
 
-use kafka_protocol::messages::{ApiKey, ApiVersionsRequest};
+use kafka_protocol::messages::ApiVersionsRequest;
 use tagline_batch::Batch;
 
 /// An idempotent producer sends nothing more on a connection while this many requests are open.
@@ -125,18 +125,12 @@ impl Library {
         matches!(self, Self::Librdkafka | Self::Java | Self::KafkaPython)
     }
 
-    /// Whether this is one of the requests that KafkaJS sends only once, whatever the answer. It gives no name, and uses
-    /// their version 1. So do Sarama and Java 2.0 to 2.3, which are told from it by their default client ids.
-    pub fn never_repeats(self, key: i16, version: i16, client_id: &str) -> bool {
-        matches!(ApiKey::try_from(key), Ok(ApiKey::EndTxn | ApiKey::AddOffsetsToTxn))
-            && (self, version) == (Self::Other, 1)
+    /// Whether a transactional request of this version may be from KafkaJS, which gives no name. Sarama and Java 2.0 to
+    /// 2.3 use that version too, and are told from it by their default client ids.
+    pub fn may_be_kafkajs(self, version: i16, client_id: &str) -> bool {
+        (self, version) == (Self::Other, 1)
             && client_id != "sarama"
             && !client_id.starts_with("producer-")
-    }
-
-    /// Whether it is known never to abort a transaction whose commit has an unknown outcome.
-    pub fn never_aborts_a_commit(self) -> bool {
-        self.is_librdkafka()
     }
 
     /// Whether it gives up a partition's records at `CORRUPT_MESSAGE`, which Kafka calls retriable.

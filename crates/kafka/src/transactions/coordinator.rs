@@ -166,7 +166,9 @@ impl Transactions {
         arrival: Arrival,
     ) -> Result<Producer, ResponseError> {
         self.coordinate(name, |lead| async move {
-            self.admit(Series::Registrations(name), lead, arrival)?;
+            // Sarama would take the usual error for fatal.
+            self.admit(Series::Registrations(name), lead, arrival)
+                .or(Err(CoordinatorLoadInProgress))?;
             let state = self
                 .name(name)
                 .register(owner, fresh_source, timeout_ms, renews)

@@ -44,6 +44,8 @@ pub enum Series<'a> {
     Steps(Producer),
     /// Its `TxnOffsetCommit` requests for the groups of a shard.
     Offsets(Producer, ShardId),
+    /// Its `Produce` requests.
+    Batches(Producer),
 }
 
 #[derive(Clone, Copy)]
@@ -106,7 +108,7 @@ impl LateRequests {
             self.not_before(producer, via) > number
         });
         let since = Some(lead.began).max(self.forgotten_until).filter(|_| !is_never_repeated);
-        let turn = self.turn(series, lead, since, now);
+        let turn = self.turn(series, lead.term, since, now);
         let is_newest = turn.last == Some(via.number) || Some(via.accepted) > turn.since;
         let is_retry = turn.refused.replace((via.number, digest)) == Some((via.number, digest));
         if !(is_newest && is_clear || is_retry) {
@@ -123,13 +125,25 @@ impl LateRequests {
 
     /// Notes a new epoch, of which no request can be under way yet.
     pub fn note_new(&mut self, producer: Producer, lead: Lead, now: Instant) {
-        self.turn(Series::Steps(producer), lead, None, now);
+        self.turn(Series::Steps(producer), lead.term, None, now);
+    }
+
+    /// Notes a producer's batches, and says whether it has sent none through a newer connection.
+    pub fn is_newest_for_batches(
+        &mut self,
+        producer: Producer,
+        via: Connection,
+        now: Instant,
+    ) -> bool {
+        let turn = self.turn(Series::Batches(producer), 0, None, now);
+        turn.last = turn.last.max(Some(via.number));
+        turn.last == Some(via.number)
     }
 
     fn turn(
         &mut self,
         series: Series<'_>,
-        Lead { term, .. }: Lead,
+        term: u64,
         since: Option<Instant>,
         now: Instant,
     ) -> &mut Turn {

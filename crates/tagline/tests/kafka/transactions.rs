@@ -16,6 +16,7 @@ use tagline_batch::Producer;
 use tagline_testbed::cluster::Status;
 
 use crate::harness::{Cluster, PATIENCE, persist, until};
+use crate::renumbering::connect_as;
 use crate::wire::*;
 
 const LONG_MS: i32 = 600_000;
@@ -344,13 +345,39 @@ fn a_client_that_never_repeats_its_commit_can_make_it_on_an_old_connection_after
 }
 
 #[test]
-fn an_abort_of_librdkafka_succeeds_if_its_transaction_never_opened() {
+fn librdkafka_is_not_told_that_a_committed_transaction_is_aborted() {
     let cluster = Cluster::start(&[]);
     let mut teller = cluster.teller("teller", LONG_MS);
     cluster.with_leader(|wire| teller.write(wire, "a"));
     cluster.end(teller, true).unwrap();
-    persist(|| teller.end(&mut crate::renumbering::connect_as(&cluster, "librdkafka"), false));
-    assert_eq!(cluster.read_all(), rows(0, &["a"]));
+    assert_eq!(teller.end(&mut connect_as(&cluster, "librdkafka"), false), Err(InvalidTxnState));
+}
+
+#[test]
+fn after_an_abort_librdkafka_is_believed_on_its_newest_connection_and_on_no_other() {
+    let cluster = Cluster::start(&[]);
+    let mut teller = cluster.teller("teller", LONG_MS);
+    let [mut older, mut newer] = [(); 2].map(|()| connect_as(&cluster, "librdkafka"));
+    cluster.with_leader(|wire| teller.add(wire, &[0])?[0]);
+    cluster.end(teller, false).unwrap();
+    cluster.with_leader(|wire| teller.add(wire, &[0])?[0]);
+    let told = [teller.send(&mut newer, "a"), teller.send(&mut older, "aborted")];
+    assert_eq!(told, [Ok(0), Err(NotEnoughReplicas)]);
+}
+
+#[test]
+fn a_request_that_may_be_late_gets_an_error_after_which_its_client_repeats_it() {
+    let cluster = Cluster::start(&[]);
+    let (mut sarama, mut kafkajs) = (cluster.leader(), cluster.leader());
+    let teller = cluster.teller("teller", LONG_MS);
+    cluster.with_leader(|wire| teller.send_offset(wire, OUTSIDER, 1));
+    let told = [(); 2].map(|()| {
+        let answer = kafkajs.call_version(1, &teller.offset_request(2))?;
+        outcome(answer.topics[0].partitions[0].error_code, ())
+    });
+    assert_eq!(told, [Err(UnknownTopicOrPartition), Ok(())]);
+    let told = [(); 2].map(|()| Teller::new(&mut sarama, "teller", LONG_MS).err());
+    assert_eq!(told, [Some(CoordinatorLoadInProgress), None]);
 }
 
 #[test]

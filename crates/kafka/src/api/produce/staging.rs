@@ -24,9 +24,12 @@ pub async fn submit(
     parcels: Vec<Parcel>,
     timeout: Duration,
 ) -> Vec<(Places, BoxFuture<'static, Fates>)> {
-    // Sarama's retries overtake each other, so one that is asked for without need would fail its transaction. It never
-    // reuses numbers, and from Kafka's version 2.5 on it takes a new epoch after any batch that it has given up.
-    let is_believed = *caller.library.lock() == Library::Other && request.has_default_of_sarama();
+    // These must not be asked for a retry without need. Sarama's retries overtake each other, and librdkafka hangs if it
+    // is aborting by then. Both close a connection on which they give up a request, and their numbers show the rest.
+    let is_believed = match *caller.library.lock() {
+        Library::Librdkafka => true,
+        library => library == Library::Other && request.has_default_of_sarama(),
+    };
     let mut turns =
         (!caller.feeds_job.load(Relaxed)).then(|| WriteTurns::new(Instant::now(), timeout));
     let (client, mut sent) = (caller.broker.host.client.with_patience(timeout), Vec::new());
@@ -75,8 +78,14 @@ fn stage(
     let mut stage = Stage::new(caller.user(), producer, items);
     // Batches have checksums from format 23 on.
     if parts[0].1.evidence.checksum.is_some() {
-        let shown = || transactions.late_requests.lock().not_before(producer, via);
-        stage = stage.not_before(if is_believed { u64::MAX } else { shown() });
+        let mut late_requests = transactions.late_requests.lock();
+        let is_current =
+            is_believed && late_requests.is_newest_for_batches(producer, via, Instant::now());
+        stage = stage.not_before(if is_current {
+            u64::MAX
+        } else {
+            late_requests.not_before(producer, via)
+        });
     }
     client.stage(caller.broker.host.node, shard, stage).map(move |fates| {
         let fates = match fates {

@@ -42,6 +42,17 @@ fn staging_spoils_a_cut_and_no_transaction_is_opened_or_ended_during_it() {
 }
 
 #[test]
+fn in_format_22_a_cut_waits_for_no_commit_and_publishing_waits_for_the_cut() {
+    let mut shard = Shard::new(HERE);
+    shard.state.format = 22;
+    shard.register(1, None).unwrap();
+    shard.open(FIRST).unwrap();
+    shard.decide(FIRST, true);
+    shard.run(Command::Backup((BackupId(1), BackupStep::Prepare { timeout_ms: 5000 }))).unwrap();
+    assert_eq!(shard.commit(FIRST, &[]), Err(Refusal::Busy));
+}
+
+#[test]
 fn a_cut_is_prepared_only_once_the_commits_that_were_decided_are_published() {
     let (mut shard, id) = (shard_in_a_transaction(), BackupId(1));
     let prepare = || Command::Backup((id, BackupStep::Prepare { timeout_ms: 5000 }));
