@@ -176,16 +176,11 @@ If the log cannot take a job's urgent and normal input as fast as it comes, that
 
 - A produce request is unanswered for over a second, or is refused because the node is busy.
 - The node leaves the next request unread for most of half a second.
-- The producer mostly waits for answers that take over 20 ms, and a partition's batches have fallen a second further behind their Kafka timestamps. On a new connection, up to a minute of lag behind the node's clock counts too.
-  A lag that stops growing may be only a clock's error, so it is forgiven after twenty times its length, unless the batches have several records and look full.
-- The producer mostly waits for such answers, its batches look full, and it has sent a second's worth of records fewer than at its earlier rate. Timestamps count here only if they are within a second of the node's clock, which clears it.
-
-Batches *look full* if none has under three quarters of the records of the largest since answers turned slow.
 
 `tagline stream write` tells the nodes itself when its input has waited for over a second, which is also so while it loads a large file.
 
 A backlog that shows none of these signs still arrives with old event times, and a job [goes on waiting](../docs/jobs/state.md#waiting-for-slow-producers) for as long as such records keep arriving, up to its horizon.
-In billing, that covers impressions. `attribution + grace` must cover such a backlog of clicks.
+In billing, that covers impressions, and the archive of impressions covers a backlog of clicks.
 
 ### Pacing
 

@@ -5,3 +5,4 @@
 **Cause.** Nothing saw that producer's backlog, since it waits in several kinds of request and on two connections.
 
 **Fix and test.** They are those of [the cut-off tracker](cut-off-tracker-leaves-clicks-unbilled.md): the impressions are now kept, so nothing needs to see the backlog.
+A transaction's batch that a node itself leaves unanswered or refuses now stops age, as a plain one does.

@@ -118,9 +118,11 @@ fn note_backlog(
     is_unread: bool,
 ) -> Option<Instant> {
     let mut backlog = caller.backlog.lock();
-    let waiting = backlog.update(Instant::now(), open, is_unread);
-    if !waiting.is_empty() {
-        broker.pause_age(&waiting);
+    let verdict = backlog.update(Instant::now(), open, is_unread);
+    if !verdict.kept_waiting.is_empty() {
+        broker.pause_age(&verdict.kept_waiting);
+    }
+    if verdict.is_behind {
         pace.note_backlog(Instant::now());
     }
     backlog.due()

@@ -177,11 +177,7 @@ impl<'a> ClientContext<'a> {
             feeds_job,
             is_paced: AtomicBool::default(),
             is_pressing: AtomicBool::default(),
-            backlog: ProducerBacklog::new(
-                tokio::time::Instant::now(),
-                std::time::UNIX_EPOCH.elapsed().map_or(0, |it| it.as_millis() as i64),
-            )
-            .into(),
+            backlog: ProducerBacklog::new(tokio::time::Instant::now()).into(),
             codecs: Mutex::default(),
             producing,
             misrouted,

@@ -73,6 +73,11 @@ pub async fn start<'a>(
     let Packer { mut parcels, mut answers, is_pressing, .. } = packer;
     caller.is_pressing.store(is_pressing || frame.len() >= FULL_REQUEST_BYTES, Relaxed);
     let timeout = millis(timeout_ms).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+    let now = Instant::now();
+    for batch in parcels.iter().flat_map(|it| &it.batches).filter(|it| it.is_input) {
+        let timestamp_ms = batch.plausible_ms.unwrap_or(batch.max_timestamp_ms);
+        caller.backlog.lock().note_batch(now, batch.tag, timestamp_ms);
+    }
     let sent = if is_transactional {
         let sent = Box::pin(staging::submit(caller, &request, parcels, timeout)).await;
         sent.into_iter().map(|(places, fates)| (places, Either::Right(fates))).collect()
@@ -167,10 +172,6 @@ async fn submit(
             turns.wait(&broker.headroom, batches.iter().map(|it| it.data.len()).sum()).await;
         }
         let now = Instant::now();
-        for batch in batches.iter().filter(|it| it.is_input) {
-            let timestamp_ms = batch.plausible_ms.unwrap_or(batch.max_timestamp_ms);
-            caller.backlog.lock().note_batch(now, batch.tag, timestamp_ms, batch.count);
-        }
         let is_mixed = caller.most_urgent.load(Relaxed) < priority as u8;
         let submission = Submission {
             batches,
