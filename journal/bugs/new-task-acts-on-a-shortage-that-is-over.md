@@ -11,6 +11,6 @@ It commits instead, so the next notice comes two rounds later if disks are still
 
 **What failed.** Ignoring every notice from before an instance's fence needs nothing saved. But two instances then drop different state, which `simulate shedding` caught in 6 of 24 seeds.
 
-**Test.** `a_task_that_a_rescale_adds_gives_up_nothing_for_a_shortage_that_is_over`.
+**Test.** `a_task_that_a_rescale_adds_gives_up_nothing_for_a_shortage_that_is_over` and `a_job_is_told_of_full_disks_only_while_it_runs`.
 
 **Limit.** A task whose worker was away during a shortage still obeys that shortage's notices when it comes back.

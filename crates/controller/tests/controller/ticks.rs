@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tagline_log::{Answer, Command, Failure, Move, ShardId, Ticked};
+use tagline_log::{Answer, Command, Failure, Fullness, Move, ShardId, Ticked};
 use tagline_metadata::protocol::decode;
 use tagline_metadata::ticker::{Reading, Ticker};
-use tagline_metadata::{Catalog, Change};
+use tagline_metadata::{Catalog, Change, Job, ShortageNotice};
 
 use crate::world::{World, plan};
 
@@ -19,6 +19,8 @@ struct Scene {
     behaviours: [fn(&mut Ticked) -> bool; 2],
     /// The readings that the first shard has stored.
     stored: Vec<Reading>,
+    /// How many ticks have had a notice of a shortage.
+    notices: usize,
     others: Vec<Command>,
 }
 
@@ -52,9 +54,10 @@ impl Scene {
         plan.streams[0].homes = SHARDS.into();
         (plan.tasks[0].streams, plan.tasks[0].partitions) = (vec![0], vec![0, 1]);
         world.start(plan).unwrap();
-        let (ticker, shards, stored, others) = Default::default();
+        let (ticker, shards, stored, notices, others) = Default::default();
         let catalog = world.catalog.clone();
-        let mut scene = Self { catalog, ticker, shards, behaviours: [busy; 2], stored, others };
+        let mut scene =
+            Self { catalog, ticker, shards, behaviours: [busy; 2], stored, notices, others };
         scene.run(seconds);
         scene
     }
@@ -80,6 +83,7 @@ impl Scene {
             self.others.push(command);
             return Answer::Done;
         };
+        self.notices += usize::from(decode::<(Reading, ShortageNotice)>(&tick.data).is_some());
         self.stored.extend(decode::<Reading>(&tick.data).filter(|_| id == SHARDS[0]));
         let shard = self.shards.get_mut(&id).unwrap();
         shard.peak_ms = shard.peak_ms.max(tick.time_ms);
@@ -161,4 +165,16 @@ fn ticks_are_held_for_a_task_that_has_never_run_before_any_are_trimmed() {
         panic!("{others:?}");
     };
     assert_eq!(holds.len(), 1);
+}
+
+#[test]
+fn a_job_is_told_of_full_disks_only_while_it_runs() {
+    let mut scene = Scene::new();
+    scene.shards.values_mut().for_each(|it| it.fullness = Some(Fullness::Full));
+    for running in [false, true] {
+        let job = scene.catalog.jobs.values().next().unwrap();
+        scene.catalog.apply(&Change::Job(Job { running, ..Job::clone(job) }.into()));
+        scene.run(20);
+        assert_eq!(scene.notices > 0, running);
+    }
 }
