@@ -30,3 +30,5 @@ and `a_backlog_that_is_steady_or_grows_slowly_is_not_forgiven_while_batches_are_
 **Later.** Since 0.5.0 a click also [waits while older impressions arrive](../waiting-on-evidence.md), which covers the backlogs of impressions that this rule misses.
 
 **The argument was checked** by a separate review. It holds for the node, whose requests are the same in both cases. It does not show that billing must miss those clicks, since holding every impression for the horizon would charge them. That has [a measured attempt and a price](../waiting-on-evidence.md#why-the-guesses-stay), so the issue is open and not impossible.
+
+**Later.** These guesses, and their tests, were deleted once [impressions were kept beyond the grace](cut-off-tracker-leaves-clicks-unbilled.md).
