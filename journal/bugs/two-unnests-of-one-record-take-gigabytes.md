@@ -10,4 +10,6 @@
 
 **Turned down.** A budget that runs out in the middle of a record would give part of its rows, and a retraction might not undo the same part.
 
+**What failed.** The first fix changed how many sinks of rejects a stored plan gets, which is part of its job's shape. A test of upgrades (`old-sql-jobs-do-not-fit-their-state-after-the-upgrade`) showed that such a job of 0.6.0 could then not start. The number is as it was again, and `layouts.rs` pins the shapes of 26 queries. Windows that need a new sink get it only in the fourth version of plans.
+
 **Test.** `unnests_that_follow_each_other_share_one_limit_and_reject_a_row_whole` in `crates/sql/tests/sql/values.rs` and the test after it, and the case of this name.

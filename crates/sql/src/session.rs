@@ -332,7 +332,8 @@ impl Session {
             Action::Print([vec![plan.explain()], plan.unbounded_state()].concat().join("\n"))
         };
         let Some((name, columns)) = into else {
-            let plan = plan(result.node, Table::default(), "select")?;
+            let mut plan = plan(result.node, Table::default(), "select")?;
+            plan.choose_version();
             if (order.limit.is_some() || order.offset > 0)
                 && plan.root.is_updating()
                 && !self.is_batch
@@ -364,7 +365,7 @@ impl Session {
         });
         let mut plan = plan(root, sink, &job)?;
         if self.version >= Version::Fourth {
-            plan.prove_upserts();
+            plan.choose_version();
         }
         // An earlier version of plans would drop the format.
         let reads_changes = !plan.debezium_streams().is_empty();
@@ -446,7 +447,7 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
         rekeys_in_order: false,
         closes_sessions_at_once,
         expires: false,
-        has_proved_upserts: false,
+        is_of_fourth_version: false,
     };
     Ok(Plan { rekeys_in_order: plan.rekeys_table(), ..plan })
 }

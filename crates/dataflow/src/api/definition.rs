@@ -164,6 +164,7 @@ impl Definition {
         params.extend(changes.clone());
         let job = self.define(&params);
         params.retain(|name, _| job.knows(name) || changes.contains_key(name));
+        params.extend(job.respelled);
         params
     }
 

@@ -35,6 +35,8 @@ pub struct Job {
     /// The parameters that were asked for, with their values.
     known: Vec<(String, String)>,
     adjustable: Vec<String>,
+    /// The parameters that are to be stored otherwise than they were given.
+    pub(super) respelled: Params,
     horizon: Option<Duration>,
     error: Option<PlanError>,
 }
@@ -49,6 +51,7 @@ impl Job {
             params: params.clone(),
             known: Vec::new(),
             adjustable: vec!["marker-interval".into(), "history".into(), "accept-losses".into()],
+            respelled: Params::new(),
             horizon: None,
             error: None,
         };
@@ -154,6 +157,12 @@ impl Job {
     /// Lets an upgrade change a parameter: what the job has stored means the same for any value.
     pub fn adjustable(&mut self, name: &str) {
         self.adjustable.push(name.into());
+    }
+
+    /// Has an upgrade store this text for a parameter, since the last release would misread the one that was given.
+    #[doc(hidden)]
+    pub fn respell(&mut self, name: &str, text: String) {
+        self.respelled.insert(name.into(), text);
     }
 
     /// A parameter that is written like `250ms` or `10m`.

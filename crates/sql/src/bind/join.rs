@@ -32,7 +32,7 @@ impl Joined {
         };
         let [mut filters, mut keys]: [[Vec<Expr>; 2]; 2] = Default::default();
         let (interval, mut rest) = (interval(&on, &columns, split), Vec::new());
-        for (at, condition) in on.iter().cloned().enumerate() {
+        for condition in on.iter().cloned() {
             if let Some(side) = side_of(&condition).filter(|&side| !is_outer[side]) {
                 filters[side].push(condition.without_first(side * split));
             } else if let Expr::Call(Function::Compare(Comparison::Equal), both) = &condition
@@ -42,9 +42,8 @@ impl Joined {
                 for (side, key) in [(first, &both[0]), (second, &both[1])] {
                     // The conditions of an inner side are its filters.
                     let is_guard = |it: &Expr| is_outer[side] && side_of(it) == Some(side);
-                    keys[side].push(
-                        guarded(key.clone(), on.split_at(at), is_guard).without_first(side * split),
-                    );
+                    keys[side]
+                        .push(guarded(key.clone(), &on, is_guard).without_first(side * split));
                 }
             } else {
                 rest.push(condition);
@@ -84,14 +83,14 @@ impl Joined {
 }
 
 /// A key that is null for the rows which its own side's conditions give no partner, so that it cannot fail for those.
-/// Takes the conditions before its equality and after it. A later one counts only if it cannot fail itself.
+/// A condition that may fail itself is no guard, since it would then reject rows that have no partner anyway.
 pub(super) fn guarded(
     key: Expr,
-    (before, after): (&[Expr], &[Expr]),
+    conditions: &[Expr],
     is_of_its_side: impl Fn(&Expr) -> bool,
 ) -> Expr {
-    let all = before.iter().chain(after.iter().filter(|it| !it.may_fail()));
-    let guards = Vec::from_iter(all.filter(|it| is_of_its_side(it)).cloned());
+    let guards = conditions.iter().filter(|it| is_of_its_side(it) && !it.may_fail());
+    let guards = Vec::from_iter(guards.cloned());
     match key.may_fail() && !guards.is_empty() && !binds_as_format_21() {
         true => Function::Case.of([Function::And.of(guards), key, Expr::NULL]),
         false => key,

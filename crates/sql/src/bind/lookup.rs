@@ -42,8 +42,7 @@ impl LookupJoin {
         let (columns, mut keys) = (left.columns(), Vec::new());
         let is_by_arrival = is_arrival(time, &columns)?;
         for &at in &table.primary_key {
-            let Some((place, key)) = take_equality(&mut on, columns.len() + at, columns.len())
-            else {
+            let Some(key) = take_equality(&mut on, columns.len() + at, columns.len()) else {
                 let Column { name, ty, .. } = &table_columns[at];
                 let reason = format!(
                     "ON must set the PRIMARY KEY's column {name} equal to a value of the left side that is {ty}"
@@ -51,7 +50,7 @@ impl LookupJoin {
                 return refuse(span, reason);
             };
             let is_left = |it: &Expr| it.columns().iter().all(|&at| at < columns.len());
-            keys.push(guarded(key, on.split_at(place), is_left));
+            keys.push(guarded(key, &on, is_left));
         }
         let lookup = Lookup { is_by_arrival, is_outer, condition: Function::And.of(on) };
         Ok(Self { left, table, table_columns, keys, lookup, span })
@@ -94,13 +93,13 @@ fn is_arrival(time: &ast::Expr, columns: &[Column]) -> Result<bool> {
     }
 }
 
-/// Removes a condition that sets `column` equal to a value of the columns before `split`, and gives its place and that value.
-fn take_equality(conditions: &mut Vec<Expr>, column: usize, split: usize) -> Option<(usize, Expr)> {
+/// Removes a condition that sets `column` equal to a value of the columns before `split`, and gives that value.
+fn take_equality(conditions: &mut Vec<Expr>, column: usize, split: usize) -> Option<Expr> {
     let (at, value) = conditions.iter().enumerate().find_map(|(at, condition)| {
         let Expr::Call(Function::Compare(Comparison::Equal), both) = condition else { return None };
         let value = &both[1 - both.iter().position(|it| *it == Expr::Column(column))?];
         value.columns().iter().all(|&it| it < split).then(|| (at, value.clone()))
     })?;
     conditions.remove(at);
-    Some((at, value))
+    Some(value)
 }

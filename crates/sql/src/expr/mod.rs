@@ -159,11 +159,17 @@ impl Expr {
         }
     }
 
-    /// Whether it may reject a row. Only tests and choices of columns and constants are known not to.
+    /// Whether it may reject a row for its values, and not only for their sizes. What is not known not to, may.
     pub fn may_fail(&self) -> bool {
+        use Function::*;
         let Self::Call(function, args) = self else { return false };
-        !(function.is_logical() || matches!(function, Function::Case | Function::Coalesce))
-            || args.iter().any(Self::may_fail)
+        let is_total = match function {
+            Case | Coalesce | TryCast(..) | Greatest | Least | ParseTime(()) => true,
+            Text(_) | Regexp(_) | Hash(_) => true,
+            Nested((function, _)) => *function != NestedFunction::Construct,
+            other => other.is_logical(),
+        };
+        !is_total || args.iter().any(Self::may_fail)
     }
 
     pub fn terms(&self) -> usize {

@@ -39,6 +39,12 @@ impl Node {
         inputs.map(Self::window_copies).max().unwrap_or(1).saturating_mul(self.operator.overlap())
     }
 
+    /// Whether its windows overlap, and no filter or projection before it could reject a row that is too large for them.
+    pub(super) fn copies_unchecked_rows(&self) -> bool {
+        self.operator.overlap() > 1
+            && std::ptr::eq(self.inputs[0].before_calculation(), &self.inputs[0])
+    }
+
     fn unnests_in_this_step(&self) -> bool {
         matches!(self.operator, Operator::Unnest(_))
             || self.is_stateless() && self.inputs.iter().any(Self::unnests_in_this_step)

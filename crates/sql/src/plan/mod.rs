@@ -50,9 +50,9 @@ pub(crate) struct Plan {
     #[serde(with = "FieldSince::<22>")]
     pub expires: bool,
     /// Whether its upserts go by their rows' [`Provenance`], and are shuffled unless they are proved to be in their keys'
-    /// tasks. Only the fourth version of plans does that.
+    /// tasks. Its windows can then also reject any row that they would copy too often.
     #[serde(skip)]
-    pub has_proved_upserts: bool,
+    pub is_of_fourth_version: bool,
 }
 
 /// An operator with all that feeds it.

@@ -22,8 +22,8 @@ pub(crate) enum Version {
     Second,
     /// It is laid out like the second, and runs as it is written. It ends in the names of any streams of Debezium's.
     Third,
-    /// It is laid out like the third, and [proves its upserts](Plan::prove_upserts). A plan that would run alike without
-    /// that is stored in the third.
+    /// It is laid out like the third, but [runs otherwise](Plan::is_of_fourth_version). A plan that would run alike
+    /// is stored in the third.
     #[default]
     Fourth,
 }
@@ -102,7 +102,7 @@ impl Additions {
 impl Plan {
     /// Its text in this version, or at least in the second.
     pub fn to_stored(&self, version: Version) -> String {
-        let version = if self.has_proved_upserts { version } else { version.min(Version::Third) };
+        let version = if self.is_of_fourth_version { version } else { version.min(Version::Third) };
         match self.debezium_streams() {
             streams if streams.is_empty() || version < Version::Third => {
                 encode(version.max(Version::Second), &(self, Additions::of(self)))
@@ -195,7 +195,7 @@ fn decode(text: &str) -> Option<Plan> {
     let (version, bytes) = (Version::of(text)?, URL_SAFE_NO_PAD.decode(&text[2..]).ok()?);
     let (mut plan, rest) =
         in_format(version.format(), || postcard::take_from_bytes::<Plan>(&bytes)).ok()?;
-    plan.has_proved_upserts = version >= Version::Fourth;
+    plan.is_of_fourth_version = version >= Version::Fourth;
     if version > Version::First {
         let (additions, rest) = postcard::take_from_bytes::<Additions>(rest).ok()?;
         additions.add_to(&mut plan);

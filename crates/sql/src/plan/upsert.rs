@@ -20,7 +20,7 @@ pub(crate) struct UpsertKey {
 impl Plan {
     /// Whether it upserts rows that are each made of one record. Of a key's rows, the last in the log then counts.
     pub fn upserts_records(&self) -> bool {
-        let has_records = match self.has_proved_upserts {
+        let has_records = match self.is_of_fourth_version {
             true => self.root.provenance() < Provenance::Combined && self.upsert_key().is_none(),
             false => self.has_only_plain_operators(),
         };
@@ -29,7 +29,7 @@ impl Plan {
 
     /// The same for rows that can be retracted, if several of them may have one key.
     pub fn rekeys_table(&self) -> bool {
-        let has_records = match self.has_proved_upserts {
+        let has_records = match self.is_of_fourth_version {
             true => self.root.provenance() == Provenance::InOrder,
             false => self.has_only_plain_operators(),
         };
@@ -48,24 +48,25 @@ impl Plan {
     }
 
     /// Has it run as a plan of the fourth version, if that makes any difference. Otherwise older workers can run it too.
-    pub fn prove_upserts(&mut self) {
+    pub fn choose_version(&mut self) {
         let choices = |it: &Self| {
             (it.upserts_records(), it.rekeys_table(), it.upsert_key().map(|it| it.parts.is_some()))
         };
         let before = choices(self);
-        self.has_proved_upserts = true;
-        self.has_proved_upserts = choices(self) != before;
+        self.is_of_fourth_version = true;
+        self.is_of_fourth_version =
+            choices(self) != before || self.root.all().into_iter().any(Node::copies_unchecked_rows);
     }
 
     /// Whether it keeps the rows that lookups find in other tasks than their keys', as an earlier version could.
     pub fn misplaces_upserts(&self) -> bool {
         let is_unshuffled = |it: &Self| it.upsert_key().is_some_and(|key| key.parts.is_some());
-        is_unshuffled(self) && !is_unshuffled(&Self { has_proved_upserts: true, ..self.clone() })
+        is_unshuffled(self) && !is_unshuffled(&Self { is_of_fourth_version: true, ..self.clone() })
     }
 
     /// Whether it [rekeys a table](Self::rekeys_table), and does so in the order of the log.
     pub fn orders_rekeyed_rows(&self) -> bool {
-        self.rekeys_in_order || self.has_proved_upserts && self.rekeys_table()
+        self.rekeys_in_order || self.is_of_fourth_version && self.rekeys_table()
     }
 
     pub fn upsert_key(&self) -> Option<UpsertKey> {
@@ -85,7 +86,7 @@ impl Plan {
             count > 0 && parts.len() == count && (0..count).all(|it| parts.contains(&it));
         let parts = Vec::from_iter(parts.into_iter().zip(fields()));
         // The first rows in the log are shuffled by their keys' values, and not by the texts of their records' keys.
-        let is_elsewhere = self.has_proved_upserts
+        let is_elsewhere = self.is_of_fourth_version
             && matches!(&node.operator, Operator::TopN(top) if top.waits_for_log)
             && !UpsertKey::is_spelled_like_its_values(&parts);
         let is_in_place =

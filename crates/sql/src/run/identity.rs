@@ -38,7 +38,7 @@ pub(super) fn identify(plan: &Plan, root: &Node, choices: &Choices) -> JobIdenti
         root: _,
         sink: table,
         rekeys_in_order: _,
-        has_proved_upserts: _,
+        is_of_fourth_version: _,
         expires,
         rejects: _,
         closes_sessions_at_once: _,

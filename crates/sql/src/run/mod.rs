@@ -44,7 +44,7 @@ mod window;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tagline_stream::{Definition, Job, Sink, Time, millis};
+use tagline_stream::{Definition, Job, Sink, millis};
 
 pub use lookup_key::ResultKey;
 pub(crate) use scan::{BATCH_PARAM, END_HEADER};
@@ -73,6 +73,8 @@ pub(crate) const TTL_PARAM: &str = "state-ttl";
 pub(crate) const LOCAL_OUTPUT: &str = "select.rows";
 const DEFAULT_GRACE: Duration = Duration::from_secs(3600);
 const DEFAULT_HORIZON: Duration = Duration::from_secs(24 * 3600);
+/// A time to live of 10,000 years, which outlasts every time that SQL has.
+const FOR_EVER: Duration = Duration::from_secs(10_000 * 31_557_600);
 
 /// The kind of job that `INSERT INTO` starts.
 pub const SQL: Definition = Definition::new("sql", |job| {
@@ -111,8 +113,12 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     let ttl = plan.expires.then(|| {
         let ttl = job.duration(TTL_PARAM, DEFAULT_HORIZON);
         job.adjustable(TTL_PARAM);
-        // As for the setting, zero means for ever.
-        Some(millis(ttl)).filter(|&it| it > 0).unwrap_or(Time::MAX)
+        if millis(ttl) > 0 {
+            return millis(ttl);
+        }
+        // As for the setting, zero means for ever. A worker of format 22 would let all state go at once.
+        job.respell(TTL_PARAM, humantime::format_duration(FOR_EVER).to_string());
+        millis(FOR_EVER)
     });
     job.param(QUERY_PARAM, String::new());
     job.adjustable(QUERY_PARAM);
@@ -133,7 +139,9 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     let scans = Scans::new(job, (&plan, ttl), roots.each_ref(), &switch, can_end, reads_schemas);
     let eras = correction.is_some_and(|it| it.rewrites_upserts);
     let needs = Needs { is_on_time: false, eras, positions: false, copies: 1 };
-    let mut builder = Builder { scans, rejects, switch, ttl, choices: Choices::default() };
+    let is_of_fourth_version = plan.is_of_fourth_version;
+    let mut builder =
+        Builder { scans, rejects, switch, ttl, is_of_fourth_version, choices: Choices::default() };
     let result = builder.input(roots.each_ref(), needs, plan.upsert_key());
     let plan = Rc::new(plan);
     let key_encoding = binary::Formats::of(job).keys;
@@ -171,6 +179,7 @@ struct Builder {
     rejects: Rejects,
     switch: Switch,
     ttl: Ttl,
+    is_of_fourth_version: bool,
     choices: Choices,
 }
 
@@ -229,6 +238,7 @@ impl Builder {
             positions,
             copies,
         };
+        let is_fourth = self.is_of_fourth_version;
         let mut input = |at: usize| self.input(nodes.map(|it| &it.inputs[at]), needs_of(at), None);
         let Node { keys, width, .. } = *node;
         let takes_retractions = node.inputs.iter().any(Node::is_updating);
@@ -242,10 +252,14 @@ impl Builder {
             }
             Operator::Union => return input(0).into_flow().merge(input(1).into_flow()),
             Operator::AssignWindows { size_ms, slide_ms } => {
-                return window::assign(unnest::for_windows(input(0), node), size_ms, slide_ms);
+                return window::assign(
+                    unnest::for_windows(input(0), node, is_fourth),
+                    size_ms,
+                    slide_ms,
+                );
             }
             Operator::AssignCalendar(it) => {
-                return calendar::assign(unnest::for_windows(input(0), node), it);
+                return calendar::assign(unnest::for_windows(input(0), node, is_fourth), it);
             }
             Operator::Unnest(_) => {
                 let (chain, first) = unnest::Chain::ending_in(nodes, copies, &self.switch);

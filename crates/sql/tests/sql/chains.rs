@@ -364,3 +364,23 @@ fn windows_close_behind_a_copy_although_the_last_rows_of_its_backlog_are_old_one
     reader.receive_from(&mut relay, "relayed");
     assert_eq!(reader.take::<Value>("fives").len(), 8);
 }
+
+#[test]
+fn a_lookup_announces_as_the_last_release_does_until_the_upgrade_is_finished() {
+    let [_, mut relay, _] = chain(FIRSTS[0], RELAYS[3], 8);
+    relay.restart_with_format(22);
+    for (start, goes_by_age) in [(1_000_000, false), (2_000_000, true)] {
+        for second in 0..9 {
+            pass_log_time(&mut relay, start + 1_000 * second);
+            relay.send_batch("seconds", 0, [(None, Some(&br#"{"shop":1}"#[..]))]);
+            relay.idle(1);
+        }
+        let said = relay.stored().filter(|it| it.tag.is_announcements());
+        let last = said.max_by_key(|it| it.mark.stamp).unwrap();
+        // Four numbers come before its watermark. An age is far below the log's time.
+        let ((_, watermark), _): (([u32; 4], i64), _) =
+            postcard::take_from_bytes(&last.data).unwrap();
+        assert_eq!(watermark < start, goes_by_age, "{watermark}");
+        relay.raise_format();
+    }
+}

@@ -415,3 +415,14 @@ fn known_issue_a_joined_row_that_has_expired_and_come_again_is_deleted_for_good(
     }
     assert_eq!(contents(job.take_records("o")), [""; 0], "a deleted row is shown");
 }
+
+#[test]
+fn a_time_of_zero_is_stored_as_one_that_the_last_release_reads_alike() {
+    let params = crate::harness::spec(&format!("{TABLES} {COUNTS}")).params;
+    for (given, stored) in [("0", "10000years"), ("5s", "5s")] {
+        assert_eq!(
+            SQL.inherit(&params, vec![("state-ttl".into(), given.into())])["state-ttl"],
+            stored
+        );
+    }
+}

@@ -16,6 +16,7 @@ mod generated_replacements;
 mod harness;
 mod hot_keys;
 mod keys;
+mod layouts;
 mod lookups;
 mod mutated_replacements;
 mod mutations;

@@ -105,6 +105,25 @@ fn a_joins_key_is_not_computed_for_a_row_that_its_own_conditions_give_no_partner
 }
 
 #[test]
+fn a_condition_that_may_fail_is_tested_only_on_a_row_that_has_a_partner() {
+    let tables = "CREATE TABLE e (n INT, ref STRING, arrival AS PROCTIME()); CREATE TABLE ads (id BIGINT PRIMARY KEY);";
+    let records = [
+        ("ads", 0, r#"{"id":8}"#),
+        ("e", 0, r#"{"n":7,"ref":"7"}"#),
+        ("e", 0, r#"{"n":1,"ref":"/"}"#),
+    ];
+    for table in ["ads", "ads FOR SYSTEM_TIME AS OF e.arrival"] {
+        for on in [
+            "CAST(ref AS INT) > 0 AND id = n + 1",
+            "REGEXP(ref, '^[0-9]+$') AND id = CAST(ref AS INT) + 1",
+        ] {
+            let sql = format!("{tables} SELECT n, id FROM e LEFT JOIN {table} a ON {on}");
+            assert_eq!(select(&sql, &records), ["1|NULL", "7|8"], "{sql}");
+        }
+    }
+}
+
+#[test]
 fn parentheses_around_a_batch_query_keep_its_order() {
     let sql = "SET 'execution.runtime-mode' = 'batch'; CREATE TABLE t (x INT); ((SELECT x FROM t ORDER BY x DESC LIMIT 3))";
     let Some(Action::Select(select)) = Session::default().prepare(sql).unwrap().pop() else {

@@ -25,6 +25,8 @@ const AGE_PERIOD: Duration = Duration::from_millis(500);
 const PROMPT_WITNESS_STEP_MS: Time = 100;
 /// Readers of earlier formats know nothing of partitions that are never written.
 const UNWRITTEN_FORMAT: u32 = 23;
+/// Before this format, a job that reads a table announces its watermark. All of a job's tasks must use one measure.
+const TABLES_KEEP_ORDER_FORMAT: u32 = 23;
 
 impl Graph {
     /// The sinks of a stream whose readers get announcements. All its sinks must be in one stage, behind a shuffle,
@@ -102,6 +104,8 @@ pub(in crate::task) struct AnnouncementSender {
     /// The next announcement, but for its watermark and its witnesses. Its bound is the last that was announced.
     template: Announcement,
     measure: Measure,
+    /// What takes the place of that once the cluster has [`TABLES_KEEP_ORDER_FORMAT`].
+    next_measure: Option<Measure>,
     /// Whether it is in a job that only relays, and has not heard of an announcement for its input.
     is_silent: bool,
     /// If such a job's output is wider than its inputs, the first partition that it never writes.
@@ -125,15 +129,19 @@ impl AnnouncementSender {
             let streams = job.plan.streams.iter().filter_map(|it| graph.announced_sinks(&it.name));
             for sinks in streams.filter(|sinks| sinks[0].stage == *stage) {
                 let clock = Watermark::least(sinks.iter().map(|it| it.clock.clone()).collect());
-                let measure = if graph.are_timed(&sinks) {
+                let is_timed = graph.are_timed(&sinks);
+                let was_timed = is_timed || graph.are_awaited(&sinks) && graph.reads_tables();
+                let by_event_time = was_timed.then(|| {
                     let mut shuffles = graph.shuffles.iter().map(|it| &it.received);
                     let is_prompt = shuffles.any(|it| it.is_prompt() && clock.follows(it));
                     let witness_step = if is_prompt { PROMPT_WITNESS_STEP_MS } else { 1 };
-                    Measure::EventTime { clock, witness_step, witnessed: Time::MIN }
-                } else {
+                    Measure::EventTime { clock: clock.clone(), witness_step, witnessed: Time::MIN }
+                });
+                let by_age = (!is_timed).then(|| {
                     let delay = graph.are_awaited(&sinks).then(|| DelayedAge::new(clock));
                     Measure::Age { lane, unwitnessed: Unwitnessed::default(), delay }
-                };
+                });
+                let mut measures = by_event_time.into_iter().chain(by_age);
                 senders.push(Self {
                     tag: tag_of(job, &sinks[0].stream),
                     template: Announcement {
@@ -148,7 +156,8 @@ impl AnnouncementSender {
                         settled_ms: None,
                         unwritten_from: None,
                     },
-                    measure,
+                    measure: measures.next().expect("it is timed or not"),
+                    next_measure: measures.next(),
                     is_silent: *stage == 0,
                     unwritten_from: first_unwritten(planned, graph, &sinks).filter(|_| *stage == 0),
                     announced: None,
@@ -169,7 +178,9 @@ impl AnnouncementSender {
     /// Says that an input of the task is announced.
     pub fn start_relaying(&mut self) {
         self.is_silent = false;
-        if let Measure::Age { unwitnessed, .. } = &mut self.measure {
+        if let Measure::Age { unwitnessed, .. } =
+            self.next_measure.as_mut().unwrap_or(&mut self.measure)
+        {
             unwitnessed.is_relayed = true;
         }
     }
@@ -194,6 +205,10 @@ impl AnnouncementSender {
     pub fn announce(&mut self, now: Duration, lanes: &[OperatorChain], outputs: &mut Vec<Part>) {
         if self.is_silent {
             return self.speak_for_unwritten(now, lanes, outputs);
+        }
+        let has_format = |_: &mut _| lanes[0].graph.cluster_format.has(TABLES_KEEP_ORDER_FORMAT);
+        if let Some(measure) = self.next_measure.take_if(has_format) {
+            (self.measure, self.announced, self.template.bound) = (measure, None, Time::MIN);
         }
         let is_own = |part: &Part| part.tag.space() == self.tag.space();
         for Part { data, .. } in outputs.iter_mut().filter(|it| is_own(it)) {
