@@ -5,7 +5,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 
 ## Billing
 
-- [One odd half second made a node forget a producer's backlog](idempotent-impressions-wait-past-the-grace.md) *(open)*
+- [One odd half second made a node forget a producer's backlog](idempotent-impressions-wait-past-the-grace.md)
 - [The first rule for a backlog inside a producer was wrong in five ways](backlog-is-unseen-after-a-quiet-spell.md)
 - [A clock step at an election lost charges](clock-step-at-an-election-loses-charges.md)
 - [What went wrong](copy-of-billing-holds-impressions-past-the-grace.md)
@@ -26,10 +26,27 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [What went wrong](second-repartition-charges-old-input-again.md)
 - [What went wrong](shortened-grace-frees-nothing-after-a-long-one.md)
 - [Each repeat of an expired impression went through all the clicks that waited for its id, which stalled the worker for hours.](stale-repeats-of-one-impression-stall-a-worker.md)
+- [Each election put stamps two seconds further ahead, and refunds were misjudged](clean-stop-of-all-nodes-gets-covered-refunds-rejected.md)
+- [Late clicks go unbilled under an explicit grace](cut-off-tracker-leaves-clicks-unbilled.md) *(open)*
+- [`job explain` counts a charged click as waiting](explain-counts-a-charged-click-as-waiting.md)
+- [The guide's invoices took in the next month's clicks, and billed some twice after a restore](januarys-invoice-has-februarys-clicks.md)
+- [A link that drops only large packets stalls billing](link-that-drops-large-packets-stalls-billing.md) *(open)*
+- [Moved clicks outstay a shortened grace](moved-clicks-outstay-a-shortened-grace.md)
+- [A new task gives up state for a shortage that is over](new-task-acts-on-a-shortage-that-is-over.md) *(open)*
+- [One full disk of three makes billing forget its charges](one-full-disk-makes-billing-forget-its-charges.md)
+- [The example of daily pacing left out a late charge](pacing-leaves-out-a-delayed-charge.md)
+- [A refused impression is reported as never seen](refused-impression-is-reported-as-never-seen.md)
+- [An id that is used again loses one of its impressions](repartition-drops-an-impression-whose-id-was-used-before.md)
+- [A repartitioning charges impressions twice](repartition-during-archiving-charges-twice.md)
+- [A repartitioning fills the disk with its own state, and never ends](repartition-fills-the-disk-with-its-own-state.md)
+- [The example's fraud filter stopped `spend`, and lost count when it was replaced](replaced-fraud-filter-loses-count-of-clicks.md) *(open)*
+- [An impression that is sent again gets a covered refund rejected](resent-impression-gets-a-covered-refund-rejected.md) *(open)*
+- [`status` said that all adjustments were rejected, where half were](status-miscounts-rejects-after-a-takeover.md)
+- [A takeover during a repartitioning charges impressions twice](takeover-in-a-repartition-charges-twice.md)
 
 ## The stream engine
 
-- [A followed registry's lagging server made billing reject clicks for good](lagging-registry-server-loses-clicks.md) *(open)*
+- [A followed registry's lagging server made billing reject clicks for good](lagging-registry-server-loses-clicks.md)
 - [After a backlog, timers fired and entries expired later than they would have live, which changed a job's results.](outage-changes-what-timers-do.md) *(open)*
 - [A job's rows depended on its number of tasks](rows-depend-on-the-number-of-tasks.md) *(open)*
 - [Aged timers fired early after an upgrade](aged-timers-fire-early-after-an-upgrade.md)
@@ -125,6 +142,25 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Wide decimals could not be divided](wide-decimals-cannot-be-divided.md)
 - [Workers did not learn that an upgrade was finished](window-is-written-twice-after-a-finished-upgrade.md)
 - [A file with CRLF deleted no key](windows-file-deletes-no-key.md)
+- [A copy in a chain held a backlog's windows open](copy-in-a-chain-holds-a-backlogs-windows-open.md) *(open)*
+- [Debezium's deletion failed on a column that is no key](debeziums-deletion-fails-on-a-column-that-is-no-key.md)
+- [Under expiry, a sum counted a row twice and a top-N kept a dead row](expiry-makes-a-sum-count-a-row-twice.md) *(open)*
+- [The first rows of a key were kept in the wrong tasks](first-rows-into-a-keyed-table-are-in-the-wrong-tasks.md)
+- [FLOOR of an instant was an hour early](floor-of-an-instant-is-an-hour-early.md)
+- [A LEFT JOIN rejected rows that its condition guarded](left-join-loses-rows-that-its-condition-guards.md)
+- [A lookup behind a deduplication got a later version](lookup-behind-a-deduplication-gets-a-later-version.md)
+- [A lookup in a chain made a backlog late](lookup-in-a-chain-makes-a-backlog-late.md)
+- [A narrow filter left partitions silent for ever](narrow-filter-leaves-partitions-silent-for-ever.md)
+- [A new job let a busy key expire among old records](new-job-expires-a-busy-key-in-its-history.md)
+- [An older row won an upsert behind a deduplication](older-row-wins-behind-a-deduplication.md)
+- [A SELECT kept a row that Debezium had deleted](overtaken-select-keeps-a-row-that-debezium-deleted.md)
+- [A row from the future wiped live state](row-dated-ahead-wipes-live-state.md)
+- [Lists and arrays were compared loosely](rows-and-arrays-are-compared-loosely.md)
+- [Rows that backtrack were taken for a hang](rows-that-backtrack-are-taken-for-a-hang.md)
+- [A shorter time to live freed no state](shorter-ttl-frees-nothing.md)
+- [Two UNNESTs of one record took gigabytes](two-unnests-of-one-record-take-gigabytes.md)
+- [A union of local times and instants filled the wrong windows](union-of-local-times-and-instants-fills-wrong-windows.md)
+- [A time to live of zero meant one millisecond](zero-turns-expiry-on-in-an-upgrade.md)
 
 ## Upgrading, rescaling and replacing jobs
 
@@ -156,6 +192,24 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [The upgrade that adds `Job::rejects` was refused.](upgrade-cannot-add-rejects.md)
 - [An upgrade joined streams of unequal widths](upgrade-joins-streams-of-unequal-widths.md)
 - [An upgrade of the cluster skipped input beside a source that read ahead](upgrade-skips-input-beside-an-ahead-source.md)
+- [A changed filter dropped two counts that were alike](changed-filter-drops-two-alike-counts.md)
+- [A table's keys went to other partitions than their old rows](deleted-row-returns-after-a-result-gains-partitions.md)
+- [A failing job could not be replaced by a fixed one](failing-job-cannot-be-replaced-by-a-fixed-one.md) *(open)*
+- [A handover never ended once a table was no longer `seldom_read`](handover-never-ends-once-a-table-is-no-longer-seldom-read.md)
+- [An interrupted replacement left a table to expire](interrupted-replacement-leaves-a-table-to-expire.md)
+- [A replacement wrote a removed job's results again](replacement-doubles-a-removed-jobs-results.md)
+- [A replacement dropped a lookup's versions without consent](replacement-drops-a-tables-earlier-versions-unasked.md)
+- [A replacement kept the watermark of another column](replacement-keeps-the-watermark-of-another-column.md)
+- [A replacement kept waiting clicks without their deadlines](replacement-keeps-waiting-clicks-without-their-deadlines.md)
+- [A replacement lost the rows that waited in a lookup](replacement-loses-rows-that-wait-in-a-lookup.md)
+- [A replacement skipped the backlog of an input that it left](replacement-skips-the-backlog-of-a-former-input.md)
+- [A replacement gave each side of a join the other's rows](replacement-swaps-the-sides-of-a-join.md)
+- [A replacement took one stream's offsets for another's](replacement-takes-one-streams-offsets-for-anothers.md)
+- [A replacement wrote rows that both queries drop](replacement-writes-rows-that-both-queries-drop.md)
+- [`--reprocess` doubled the output of a job that had not changed](reprocess-doubles-the-output-of-an-unchanged-job.md)
+- [Reprocessing inherited the old job's sense of time](reprocessing-takes-old-pauses-for-idleness.md)
+- [A rollback forgot archived events](rollback-forgets-archived-events.md)
+- [An upgrade changed what an old job's pattern matches](upgrade-changes-a-running-jobs-pattern.md)
 
 ## Workers, state and lookups
 
@@ -185,6 +239,9 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A worker that ran through a restore went on billing by parameters that the restore had undone](worker-keeps-lost-plan.md)
 - [A worker stayed on a node that could not hear it, if their link was slow](worker-stays-on-a-deaf-node-over-a-slow-link.md)
 - [A worker that could reach no node said that it was ready](worker-without-a-cluster-is-ready.md)
+- [A process's answer failed for good after a takeover](answer-fails-for-good-after-a-takeover.md)
+- [A node's copy denied entries that a rescale had left behind](lookup-denies-a-seldom-read-entry-after-a-rescale.md) *(open)*
+- [A repeat within the tolerance was new](repeat-within-the-tolerance-is-new.md)
 
 ## Postgres sinks
 
@@ -222,6 +279,15 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [An update slipped past a trigger's refusal](update-slips-past-a-triggers-refusal.md)
 - [An upgraded sink overwrote another hour's row](upgraded-sink-overwrites-another-hours-row.md)
 - [Upserts kept a column's old type](upserts-keep-a-columns-old-type.md)
+- [A blank line in a file became a record](blank-line-stops-a-sink.md)
+- [DeleteRecords took what a sink had yet to copy](delete-records-takes-what-a-sink-has-yet-to-copy.md)
+- [Every account on a node's machine could read a sink's password](every-local-user-can-read-a-sinks-password.md)
+- [A sink copied again a stream that a restore had undone](sink-copies-again-a-stream-that-a-restore-undid.md)
+- [A sink that was made again converted only some rows](sink-made-again-converts-only-some-rows.md)
+- [A sink overlooked partitions that a restore had undone](sink-overlooks-partitions-that-a-restore-undid.md)
+- [A sink stored times with offsets from GMT hours off](sink-stores-times-with-gmt-offsets-hours-off.md) *(open)*
+- [A stopped sink went on writing](stopped-sink-goes-on-writing.md)
+- [Sinks and stopped jobs were missing from the metrics](worker-with-a-sink-is-never-ready.md)
 
 ## Kafka producers
 
@@ -253,6 +319,64 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [On a full disk, a session could report a batch as refused although it was stored](stored-batch-is-called-refused.md)
 - [A client's line was stored among a job's output](stream-write-goes-on-into-an-output.md)
 - [Writes were acknowledged into a topic that had been deleted](writes-go-to-the-deleted-topic.md)
+
+## Transactions
+
+- [An abort after a failover killed a producer of librdkafka](abort-after-a-failover-kills-a-librdkafka-producer.md)
+- [An administrator could not abort another user's transaction](administrator-cannot-abort-a-transaction.md)
+- [Busy transactions were refused their offsets](busy-transactions-are-refused-their-offsets.md)
+- [One record that was too large made KafkaJS lose the next transaction](committed-transaction-lacks-records-after-an-abort.md)
+- [Delayed offsets of an aborted transaction were committed with the next](delayed-offsets-of-an-aborted-transaction-are-committed.md)
+- [A delayed batch of an aborted transaction was committed with the next](delayed-produce-makes-an-aborted-record-visible.md)
+- [Offsets that were deleted after their transaction's commit came back](deleted-offsets-of-a-transaction-come-back.md)
+- [A forgotten transactional producer was refused for good](forgotten-transactional-producer-is-refused-for-good.md)
+- [Full disks locked out a transactional producer of the input that billing waited for](full-disks-lock-out-a-transactional-producer-of-clicks.md)
+- [A job started before the offsets that a transaction had committed](job-starts-before-the-offsets-that-a-transaction-committed.md)
+- [KafkaJS could not commit after a change of its coordinator](kafkajs-cannot-commit-after-a-failover.md) *(open)*
+- [A commit returned, and its records were not there](librdkafka-loses-a-transaction-after-an-outage.md)
+- [Lists of transactions took all of a node's memory](lists-of-transactions-take-all-memory.md)
+- [A recovery that lost nothing aborted open transactions](lossless-recovery-aborts-open-transactions.md)
+- [One bad record fenced a transactional producer of librdkafka](one-bad-record-fences-a-librdkafka-producer.md)
+- [A Protobuf schema of 9 KB ended a node](one-small-schema-aborts-a-node.md)
+- [One open transaction kept all edits of a shard from being confirmed](open-transaction-blocks-other-edits.md)
+- [Other records passed for a retry within one transaction](other-records-pass-for-a-retry-in-a-transaction.md)
+- [An outage makes a transaction's punctual rows late](outage-makes-a-transactions-punctual-rows-late.md) *(open)*
+- [A coordinator that woke from a pause fenced live producers](paused-coordinator-aborts-live-transactions.md)
+- [Securing a cluster locked its programs out of their transactional ids](securing-a-cluster-locks-out-its-transactional-ids.md)
+- [A shard that was down kept other transactions from timing out](shard-that-is-down-stops-other-timeouts.md)
+- [A slow log loses a transactional producer's clicks](slow-log-loses-a-transactional-producers-clicks.md)
+- [A transactional KafkaJS producer never went on in a topic that was created again](transactional-kafkajs-is-refused-for-good-by-a-new-topic.md)
+
+## Schemas
+
+- [`stream read --key` found no Avro key beside a JSON value](avro-key-beside-json-is-not-found.md)
+- [Clicks with nested Avro references were rejected by the order of a hash map](avro-reference-is-read-only-by-chance.md)
+- [A binary record whose one string held JSON became a null row](binary-record-that-holds-json-is-misread.md)
+- [Connect's decimals within a ROW were rejected or misread](connects-nested-decimals-are-not-read.md)
+- [Debezium's 90 seconds became 25,000 hours](debeziums-avro-times-are-stored-as-other-values.md)
+- [A chain of Avro references ended nodes and workers](deep-avro-references-kill-nodes-and-workers.md)
+- [A replacement changed the bytes of a table's keys](deleted-row-returns-after-keys-become-avro.md)
+- [A deleted schema's reference came to mean another schema](deleted-schema-refers-to-another-schema.md)
+- [Each task kept its own copy of each schema](each-task-keeps-its-own-copy-of-each-schema.md)
+- [An enum in a column called `source` was rejected](enum-named-source-is-rejected-as-a-number.md)
+- [Avro schemas that Java takes lost every click](followed-avro-schemas-lose-clicks.md)
+- [Schemas that had been followed could not be imported](followed-schemas-cannot-be-imported.md)
+- [The guide's import left out 50 of 1,050 schemas](import-recipe-leaves-out-schemas.md)
+- [Java's producer could not find a schema with a field after a oneof](java-producer-cannot-find-a-schema-with-a-oneof.md)
+- [One followed schema made a task panic at each start](one-followed-schema-stalls-billing.md)
+- [A Protobuf schema of 200 KB took gigabytes](one-schema-takes-all-of-a-nodes-memory.md)
+- [A Protobuf refund was read as a sale](protobuf-record-is-read-as-another-message.md)
+- [Protobuf files that protoc takes lost every click](protobuf-that-protoc-takes-loses-clicks.md)
+- [A followed registry that was six seconds behind lost clicks](registry-behind-one-url-loses-clicks.md)
+- [A restore that lost a schema lost later clicks](restore-that-loses-a-schema-loses-later-clicks.md) *(open)*
+- [A search by key found other keys](search-by-key-finds-other-keys.md)
+- [Following a second registry gave charges of 7 for 1,000](second-registry-gives-wrong-charges.md) *(open)*
+- [The second record of an Avro union lost its fields](second-type-of-an-avro-union-loses-its-fields.md)
+- [A swapped schema got every row twice](swapped-schema-gets-every-row-twice.md)
+- [Sixty records of nine bytes took a sink's worker past a gigabyte](tiny-avro-records-take-a-sinks-memory.md)
+- [Tombstones with Confluent's keys missed their rows](tombstones-of-confluents-keys-miss-their-rows.md) *(open)*
+- [Two slow schemas stopped a node's registry](two-slow-schemas-stop-a-nodes-registry.md)
+- [Unread lists of schemas took gigabytes](unread-lists-of-schemas-take-gigabytes.md)
 
 ## Kafka consumers and groups
 
@@ -290,6 +414,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [`stream read --follow` missed partitions that were added later](stream-read-misses-new-partitions.md)
 - [A fetch from the middle of a batch could come back empty](tail-drops-the-batch-being-read.md)
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
+- [A member of librdkafka never started after its coordinator had moved](librdkafka-member-never-starts-after-a-failover.md)
+- [A seek that raced a trim jumped to the end](seek-that-races-a-trim-jumps-to-the-end.md) *(open)*
 
 ## Retention and compaction
 
@@ -332,6 +458,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A busy shard left more than a pause out of its records' ages](pauses-are-rounded-up.md)
 - [What went wrong](short-clock-step-is-believed.md)
 - [A clock step of under a minute was believed as soon as it was undone](step-under-a-minute-is-believed-once-undone.md)
+- [Punctual clicks were marked late after the clocks had been corrected](punctual-click-is-called-late-after-clocks-are-corrected.md)
+- [A second jump of the clocks inherited the wait of the first](two-short-clock-jumps-close-windows-early.md)
 
 ## Elections, replicas and moves
 
@@ -365,6 +493,11 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A follower that its leader could not hear kept its readers waiting for ever](unheard-follower-keeps-its-readers.md)
 - [An upgraded replica's digest differed from its old peers'](upgraded-replica-differs-from-its-old-peers.md)
 - [A writer with a large backlog never followed its move](writer-with-a-backlog-never-follows-its-move.md)
+- [One clean restart stops a group of five that has lost two](five-replicas-stop-while-a-minority-is-down.md) *(open)*
+- [After a rack's outage, its nodes led nothing for good](node-avoids-leading-for-good-after-an-outage.md)
+- [A node that takes no new connections keeps its leads](node-that-takes-no-connections-keeps-its-leads.md) *(open)*
+- [A node took its own earlier process for a rival, and stopped its shards](one-death-stops-a-shard-after-two-restarts.md)
+- [A restarted node was sent the same entries again and again](restarted-node-is-sent-the-same-entries-again-and-again.md)
 
 ## Damaged, lost and mistaken disks
 
@@ -400,6 +533,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Two spare nodes whose disks were not mounted founded a new shard, and its records went with their folders](unmounted-spare-nodes-found-a-shard.md)
 - [A value log could give a missing segment's number to a new segment, whose bytes were then served as the lost ones](value-log-reuses-a-segment-number.md)
 - [Two wiped replicas stay out of sync while their leader stays in office](wiped-majority-under-a-leader.md)
+- [Missed mounts in a rolling restart lost acknowledged records](missed-mounts-in-a-rolling-restart-lose-records.md)
+- [Missed mounts in an upgrade were called a loss](missed-mounts-in-an-upgrade-are-called-a-loss.md) *(open)*
 
 ## Backups and restores
 
@@ -432,10 +567,16 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A running group skipped records after a restore](running-group-skips-records-after-a-restore.md)
 - [A second restore fenced a static consumer](static-consumer-is-fenced-by-a-second-restore.md)
 - [Workers that ran through a restore waited for ever for a shard that the restore had undone](workers-keep-shards-that-a-restore-undid.md)
+- [Input that is sent again after a restore is late](input-that-is-sent-again-after-a-restore-is-late.md) *(open)*
+- [Kafka Streams counted twice after a restore](kafka-streams-counts-twice-after-a-restore.md) *(open)*
+- [A restarted consumer of a group that the backup lacks skips records](restarted-consumer-of-a-new-group-skips-after-a-restore.md) *(open)*
+- [A restored cluster had records beyond the offsets that the restore printed](restore-has-records-beyond-its-printed-offsets.md) *(open)*
+- [Restored and migrated tables had no parity](restored-tables-have-no-parity.md)
+- [A quiet partition held SQL's rows for as long as the backup was old](rows-wait-for-hours-after-a-restore.md)
 
 ## Recovering a stopped shard
 
-- [A recovery left slices of two histories side by side, and its shard never became whole](recovery-leaves-slices-of-two-histories.md) *(open)*
+- [A recovery left slices of two histories side by side, and its shard never became whole](recovery-leaves-slices-of-two-histories.md)
 - [A task panicked if its log had lost the end of a finished rescale](recovery-to-before-a-rescale-panics.md) *(open)*
 - [A witness kept a clean stop's record through a life that was vouched for, and one rollback then lost records](stale-witness-after-vouch.md) *(open)*
 - [A task's lost move could not be made again](lost-move-of-a-task-cannot-be-made-again.md)
@@ -540,7 +681,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 
 - [Committed offsets could take all the memory of each coordinator in turn](committed-offsets-crash-each-leader.md) *(open)*
 - [A removed user kept access at nodes that were cut off](removed-user-keeps-access-at-a-cut-off-node.md) *(open)*
-- [A user with no rights could push a shard's stamps an hour ahead](user-without-rights-pushes-stamps.md) *(open)*
+- [A user with no rights could push a shard's stamps an hour ahead](user-without-rights-pushes-stamps.md)
 - [Setting limits on streams could make the catalog too large for a record, which crashed every controller](a-catalog-cannot-be-made-to-outgrow-its-record.md)
 - [An administrator could not finish a recovery in format 20](administrator-cannot-finish-a-recovery.md)
 - [An administrator who had logged in could vouch for a node, but not give up its lost records](administrator-cannot-give-up-lost-records.md)
@@ -574,6 +715,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Wide fetches killed a small node](wide-fetches-kill-a-small-node.md)
 - [Producers that wrote to very many partitions made every entry slow, and one pause started a loop of elections](wide-producers-freeze-every-node.md)
 - [A user who may only write a stream could not describe it](writer-cannot-describe-its-stream.md)
+- [Silent connections shut a newcomer out of a secured node](pending-logins-shut-out-a-newcomer.md)
+- [`status` showed an advertiser's total to a user who could only send refunds](status-shows-an-advertisers-total-without-the-right.md)
 
 ## Tests and the simulator
 
