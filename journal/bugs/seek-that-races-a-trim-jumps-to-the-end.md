@@ -6,7 +6,7 @@
 
 **Cause.** Retention moved the first offset between the consumer's ListOffsets and its fetch. The fetch was out of range, and `auto.offset.reset=latest` did the rest. Kafka has the same race, but trims far less often.
 
-**Fix.** A connection remembers for ten seconds which first offset it was given. A fetch of just that offset is served from the present first one, as if the ListOffsets had come later (`api/fetch/beginnings.rs`).
+**Open. This attempt was undone.** A connection remembers for ten seconds which first offset it was given. A fetch of just that offset is served from the present first one, as if the ListOffsets had come later.
 A consumer whose own place is deleted must still get the error. So this does not apply if the connection has read up to that offset, or has read nothing and also asked for the end.
 
 | Option | Verdict |
@@ -18,6 +18,5 @@ A consumer whose own place is deleted must still get the error. So this does not
 A new consumer that asks for both ends before it seeks still has the race. So does one whose partition changes its leader between the two requests.
 On a saturated machine 10 of 206 consumers still started at the end, and both that were traced had met such a change.
 
-**Tests.** `a_seek_to_the_beginning_follows_a_trim_but_a_consumers_own_place_does_not` and `a_fetch_is_a_seek_only_if_its_offset_cannot_be_the_consumers_own_place`.
-
-**Cost.** Each partition that a fetch serves costs one more insertion into a hash map.
+**Why it was undone.** It served records from beyond a fetch's offset without an error, to consumers that had not sought. A test of the fix showed that for a paused consumer ([`paused-consumer-that-asks-for-the-beginning-skips-records`](../../tests/cases/paused-consumer-that-asks-for-the-beginning-skips-records)),
+and the audit's `test_bounds` failed by it: a fetch of offset 1210 got offset 1252. A reader that loses records must be told, and the protocol gives no way to tell the two kinds of fetch apart.

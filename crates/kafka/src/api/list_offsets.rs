@@ -6,7 +6,6 @@
 //! Clients compare their positions with the ends, and a position only moves by records.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt};
 use kafka_protocol::ResponseError::{self, InvalidRequest, NotLeaderOrFollower};
@@ -46,18 +45,7 @@ pub async fn serve(call: &RequestContext<'_>, request: ListOffsetsRequest) -> Li
     // A search is large, so each is made only when its turn comes.
     let searches = questions.into_iter().map(|(tag, timestamp)| {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        async move {
-            let (info, beginnings) = (info?, &call.caller.beginnings);
-            let found = find(call.broker, info, timestamp).await?;
-            match timestamp {
-                EARLIEST => {
-                    beginnings.lock().note_earliest(info.tag, found.0 as u64, Instant::now())
-                }
-                LATEST => beginnings.lock().note_latest(info.tag, Instant::now()),
-                _ => {}
-            }
-            Ok(found)
-        }
+        async move { find(call.broker, info?, timestamp).await }
     });
     let found = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut found = found.collect::<Vec<_>>().await.into_iter();

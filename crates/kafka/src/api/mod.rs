@@ -126,7 +126,6 @@ pub struct ClientContext<'a> {
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
-    beginnings: Mutex<fetch::Beginnings>,
     /// See [`Self::request_bytes`].
     request_bytes: AtomicUsize,
     epoch_checks: Mutex<offset_for_leader_epoch::EpochChecks>,
@@ -167,7 +166,6 @@ impl<'a> ClientContext<'a> {
             library: library.into(),
             is_veteran: AtomicBool::default(),
             epoch_checks: Mutex::default(),
-            beginnings: Mutex::default(),
             may_be_librdkafka: AtomicBool::default(),
             may_wait_for_nagle: AtomicBool::default(),
             requests: AtomicUsize::default(),

@@ -230,22 +230,3 @@ fn a_topic_that_is_created_again_has_neither_old_records_nor_old_commits() {
     until(|| Ok(wire.fetch(0)? == (vec![], 0)));
     assert_eq!(wire.committed(), Ok(None));
 }
-
-#[test]
-fn a_seek_to_the_beginning_follows_a_trim_but_a_consumers_own_place_does_not() {
-    let cluster = Cluster::start(&[]);
-    let [mut seeker, mut reader, mut cleaner] = [(); 3].map(|()| cluster.leader());
-    cleaner.produce(batch(&["a"], None)).unwrap();
-    until(|| Ok(reader.fetch(0)? == (rows(0, &["a"]), 1)));
-    for value in ["b", "c"] {
-        cleaner.produce(batch(&[value], None)).unwrap();
-    }
-    assert_eq!(crate::compaction::delete(&mut cleaner, 1), Ok(1));
-    assert_eq!([&mut seeker, &mut reader].map(|it| it.list_offset(EARLIEST)), [Ok(1); 2]);
-    assert_eq!(crate::compaction::delete(&mut cleaner, 2), Ok(2));
-    assert_eq!(seeker.fetch(1), Ok((rows(2, &["c"]), 3)));
-    assert_eq!(
-        [&mut reader, &mut cleaner].map(|it| it.fetch(1)),
-        [const { Err(OffsetOutOfRange) }; 2]
-    );
-}

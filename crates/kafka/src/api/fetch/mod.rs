@@ -2,7 +2,6 @@
 //!
 //! Only committed records exist here, so both isolation levels read alike.
 
-mod beginnings;
 mod encode;
 mod gather;
 mod session;
@@ -24,7 +23,6 @@ use crate::error::CloseReason;
 use crate::partitions::OffsetStatus;
 use crate::rope::Rope;
 
-pub use self::beginnings::Beginnings;
 pub use self::session::Session;
 
 const MAX_ANSWER_BYTES: usize = 16 << 20;
@@ -81,23 +79,15 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<R
     // It may be large, and the wait may be long.
     drop(request);
     let deadline = tokio::time::Instant::now() + max_wait.min(LOST_TAIL_PAUSE);
-    let seeks = call.caller.beginnings.lock().seeks(&session.wants);
+    wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
     let library = *call.caller.library.lock();
-    loop {
-        wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
-        gather::records(call.broker, &mut session, max_bytes, library).await;
-        if !beginnings::follow(call, &mut session.wants, &seeks).await {
-            break;
-        }
-    }
+    gather::records(call.broker, &mut session, max_bytes, library).await;
     let has_nothing = session.wants.iter().all(|it| it.tag.is_ok() && it.records.is_empty());
     if has_nothing && session.wants.iter().any(|it| it.is_past_last_record) {
         tokio::time::sleep_until(deadline).await;
     }
     let served = session.wants.iter().filter(|want| !want.records.is_empty());
-    let served = served.filter_map(|want| Some((want.tag.ok()?, want.offset)));
-    call.caller.epoch_checks.lock().note_served(served.clone().map(|it| it.0));
-    call.caller.beginnings.lock().note_served(served);
+    call.caller.epoch_checks.lock().note_served(served.filter_map(|want| want.tag.ok()));
 
     let mut topics = Vec::<FetchableTopicResponse>::new();
     let (mut last_topic, mut records) = (None, Vec::new());
