@@ -11,4 +11,4 @@ Fixed. It was found by the review of older known issues (KI-5), and the case is 
 **The test** is `an_id_that_a_restore_may_have_lost_is_in_no_absence_until_it_is_given_up` in that file.
 
 **The cost, and what is left.** After a restore, a damaged record with an id in that range, or with any guid, stops its task until an operator acts. The time of the backup is not known to the registry, so the range is every id that the clock had reached. Ids up to a million count only if the registry has one of those, so records are still rejected if a cluster's very first import came after its last backup.
-A tester then broke the first rule for keys in both directions. A tombstone whose digest began with the byte 1 stopped a job, so a guid at the start of a key is never waited for. A sink rejected rows whose id was only in a key of a lagging schema, so it now waits unless the value has the key's columns.
+A tester then broke the first rule for keys in both directions. A tombstone whose digest began with the byte 1 stopped a job, so a guid at the start of a key is never waited for, and billing and tables without a key ask for no key's schema at all. A sink rejected rows whose id was only in a key of a lagging schema, so it now waits unless the value has the key's columns.

@@ -84,6 +84,7 @@ impl<const N: usize> Mapping<N> {
             }
             decode(values, message, clocks)
         })
+        .without_key_schemas()
     }
 }
 

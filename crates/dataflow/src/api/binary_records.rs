@@ -17,11 +17,12 @@ type FieldDecoder<T> = Box<dyn Fn(&[Option<Field<'_>>], &Message<'_>, LogClocks)
 pub(super) struct BinaryOptions<T> {
     pub columns: Option<Vec<Column>>,
     pub decode_fields: Option<FieldDecoder<T>>,
+    pub reads_keys: bool,
 }
 
 pub(super) struct BinaryRecords<T> {
     values: RecordReader,
-    keys: RecordReader,
+    keys: Option<RecordReader>,
     decode_fields: Option<FieldDecoder<T>>,
     column_count: usize,
     json: Vec<u8>,
@@ -29,12 +30,14 @@ pub(super) struct BinaryRecords<T> {
 
 impl<T> BinaryRecords<T> {
     pub fn new(
-        BinaryOptions { columns, decode_fields }: BinaryOptions<T>,
+        BinaryOptions { columns, decode_fields, reads_keys }: BinaryOptions<T>,
         bare: Option<BareType>,
     ) -> Self {
         let column_count = columns.as_ref().map_or(0, Vec::len);
-        let (keys, values) =
-            (RecordReader::of_keys(columns.clone()), RecordReader::of_values(bare, columns));
+        let (keys, values) = (
+            reads_keys.then(|| RecordReader::of_keys(columns.clone())),
+            RecordReader::of_values(bare, columns),
+        );
         Self { values, keys, decode_fields, column_count, json: Vec::new() }
     }
 
@@ -80,7 +83,10 @@ impl<T> BinaryRecords<T> {
     ) -> Result<Decoding<T>, SchemaId> {
         let key =
             message.key.filter(|_| KeyFormat::in_headers(message.headers) != Some(KeyFormat::Raw));
-        match key.map(|it| self.keys.key_as_json(schemas, it, message.headers)) {
+        match key
+            .zip(self.keys.as_mut())
+            .map(|(it, keys)| keys.key_as_json(schemas, it, message.headers))
+        {
             Some(Ok(Some(json))) => Ok(decode(&Message { key: Some(&json), ..*message }, clocks)),
             Some(Err(Unread::Wants(id))) => Err(id),
             _ => Ok(decode(message, clocks)),

@@ -130,12 +130,22 @@ impl<T: 'static> Source<T> {
     ///
     /// The task waits for a schema that it cannot get. A record that is damaged, or whose schema does not exist, is a [`Reject`](crate::Reject).
     pub fn with_schemas(self) -> Self {
-        Self { binary: Some(BinaryOptions { columns: None, decode_fields: None }), ..self }
+        Self {
+            binary: Some(BinaryOptions { columns: None, decode_fields: None, reads_keys: true }),
+            ..self
+        }
     }
 
     /// The same, but that JSON is a flat object of only these columns. Other fields are skipped, which is quicker.
     pub fn with_schema_columns(self, columns: Vec<Column>) -> Self {
-        Self { binary: Some(BinaryOptions { columns: Some(columns), decode_fields: None }), ..self }
+        Self {
+            binary: Some(BinaryOptions {
+                columns: Some(columns),
+                decode_fields: None,
+                reads_keys: true,
+            }),
+            ..self
+        }
     }
 
     /// The same without any JSON: `decode` makes an event of those values.
@@ -157,9 +167,19 @@ impl<T: 'static> Source<T> {
         decode: impl Fn(&[Option<Field<'_>>], &Message<'_>, LogClocks) -> Result<Decoded<T>, String>
         + 'static,
     ) -> Self {
-        let binary =
-            BinaryOptions { columns: Some(columns), decode_fields: Some(Box::new(decode)) };
+        let binary = BinaryOptions {
+            columns: Some(columns),
+            decode_fields: Some(Box::new(decode)),
+            reads_keys: true,
+        };
         Self { binary: Some(binary), ..self }
+    }
+
+    /// Gives the decoder the key of a null value as it is, so that no schema is waited for on its account. Call it after
+    /// [`Source::with_schemas`] or the like, if the decoder has no use for such keys.
+    #[doc(hidden)]
+    pub fn without_key_schemas(self) -> Self {
+        Self { binary: self.binary.map(|it| BinaryOptions { reads_keys: false, ..it }), ..self }
     }
 
     /// Takes each event's time from the event.

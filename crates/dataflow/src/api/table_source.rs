@@ -89,12 +89,22 @@ impl<K: Key, R: 'static> TableSource<K, R> {
 
     /// As [`Source::with_schemas`].
     pub fn with_schemas(self) -> Self {
-        Self { binary: Some(BinaryOptions { columns: None, decode_fields: None }), ..self }
+        Self {
+            binary: Some(BinaryOptions { columns: None, decode_fields: None, reads_keys: true }),
+            ..self
+        }
     }
 
     /// As [`Source::with_schema_columns`].
     pub fn with_schema_columns(self, columns: Vec<Column>) -> Self {
-        Self { binary: Some(BinaryOptions { columns: Some(columns), decode_fields: None }), ..self }
+        Self {
+            binary: Some(BinaryOptions {
+                columns: Some(columns),
+                decode_fields: None,
+                reads_keys: true,
+            }),
+            ..self
+        }
     }
 
     /// Lets an event also see the versions that are logged up to this long after it. Every event that is joined

@@ -111,6 +111,7 @@ impl Parser {
             ("bytes", _) => Type::Bytes(None, Content::Opaque),
             ("array", true) => Type::Array(self.schema(part(schema, "items")?, namespace)?),
             ("map", true) => Type::Map(self.schema(part(schema, "values")?, namespace)?),
+            ("error", _) if schema.get("fields").is_none() => return self.mention(kind, namespace),
             ("record" | "error" | "enum" | "fixed", true) => {
                 return self.definition(kind, schema, namespace);
             }

@@ -148,6 +148,7 @@ impl Timing {
             source
         };
         let is_appended = table.primary_key.is_empty();
+        let source = if is_appended { source.without_key_schemas() } else { source };
         if self.is_batch {
             return source.lateness(BATCH_LATENESS);
         }

@@ -217,3 +217,15 @@ fn a_generated_row_gives_the_same_columns_in_every_encoding() {
         assert_eq!(rows, vec![rows[0].clone(); 4], "seed {seed}");
     }
 }
+
+#[test]
+fn a_table_without_a_key_asks_for_no_schema_of_a_deletion() {
+    let mut job = job(
+        "CREATE TABLE t (id INT); CREATE TABLE copy (id INT); INSERT INTO copy SELECT * FROM t",
+    );
+    // A task that asked for this one would wait for good.
+    job.register_schema(SchemaId::Id(298), SchemaTexts::new(Format::Avro, "damaged"));
+    let key = 5_000_000_000_i64.to_be_bytes();
+    job.send_batch("t", 0, [(Some(&key[..]), None), (None, Some(&br#"{"id":1}"#[..]))]);
+    assert_eq!(contents(job.take_records("copy")), [r#"{"id":1}"#]);
+}
