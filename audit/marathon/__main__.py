@@ -32,7 +32,7 @@ from . import expected, upgrade
 from .commands import DISRUPTIVE, ONLY_WHEN_UPGRADED, ROUTINE, Operator
 from .forgeries import uncaught
 from .judge import FIRST_FOLLOWED, LATER_FOLLOWED, Evidence, judge, values
-from .queries import BOUND_TO_THE_RELEASE, FIRST_JOBS, LATER_JOBS, script
+from .queries import FIRST_JOBS, LATER_JOBS, script
 from .readers import Bidder, Follower, read_all
 from .schemas import PATIENCE_S, Registry
 from .sinks import TABLES, Sinks
@@ -121,10 +121,6 @@ class Marathon(Faults):
         faults, routine = [it for it in options.faults if "tellers" not in it], [it for it in options.routine if it not in ONLY_WHEN_UPGRADED]
         self._disturb(options.unfinished_rounds, faults, routine)
         upgrade.finish(cluster, self.random)
-        for job in FIRST_JOBS:
-            cluster.insist("job", "upgrade", job, "--param", "schemas=true")
-        for job in BOUND_TO_THE_RELEASE:
-            self.operator.replaceable_jobs.remove(job)
         print(time.strftime("%T"), "the upgrade is finished", flush=True)
 
     def _start_the_rest(self) -> None:

@@ -7,8 +7,6 @@ from pathlib import Path
 FIRST_JOBS = ("totals", "shelves", "hops", "visits", "prompt", "unpaid", "largest", "newcomers", "located")  # The last release can run these.
 LATER_JOBS = ("beats", "picked", "bars", "balances")
 EDITED_JOBS = ("totals", "hops", "visits", "prompt", *LATER_JOBS)  # Each edition has another query for these.
-# The last release planned these with its own TO_TIMESTAMP_LTZ, so a replacement would drop their state, and is refused.
-BOUND_TO_THE_RELEASE = ("hops", "visits", "prompt")
 FORMATS = ("json", "avro-confluent", "protobuf")
 
 
