@@ -288,6 +288,13 @@ impl RowReader {
         };
         let key = plain.as_ref().map_or(key, |it| it.as_bytes());
         let json = Message { value: Some(key), ..*message }.json().unwrap_or(key);
+        // A connector may key its records by another column, which a bare value would not show.
+        if self.table.is_debezium
+            && key_format.is_none()
+            && !json.trim_ascii_start().starts_with(b"{")
+        {
+            return Err("its key does not name its column".into());
+        }
         let mut row = self.empty_row();
         if let &[at] = &primary_key[..] {
             let format = KeyFormat::in_headers(message.headers).or(*key_format);

@@ -38,6 +38,8 @@ fn events_upsert_and_delete_rows_and_a_tombstone_with_another_key_changes_nothin
     ));
     let values = events.iter().map(|it| Some(it.2.as_bytes())).chain([None]);
     job.send_batch("t", 0, values.map(|it| (Some(&b"any key"[..]), it)));
+    // This bare value may be that of any column.
+    job.send_batch("t", 0, [(Some(&b"1"[..]), None)]);
     assert_eq!(
         contents(job.take_records("u")),
         [row(1, "d"), row(2, "e")].map(|it| it.to_string())
