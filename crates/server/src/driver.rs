@@ -192,6 +192,8 @@ impl Driver {
                     self.node.set_topology(self.wiring.offers.borrow_and_update().clone());
                 }
             }
+            // Before the clock is read. After a pause in between, messages would seem to come from the future.
+            arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()).take(ARRIVALS));
             let time = now(self.wiring.started);
             let turn_start = self.wiring.started + time.monotonic;
             pause.observe(turn_start - turn_end);
@@ -201,7 +203,6 @@ impl Driver {
             })) {
                 self.node.handle_done(job);
             }
-            arrivals.extend(std::iter::from_fn(|| self.arrivals.try_recv().ok()).take(ARRIVALS));
             arrivals.drain(..).for_each(|arrival| self.handle(arrival));
             if let Some(reason) = self.displaced.take() {
                 return reason;
