@@ -69,8 +69,13 @@ impl ElapsedTime {
         if !agrees && now.running > self.agreed_at + GRACE {
             return Self { elapsed_ns, paused_ns, ..Self::start(now) };
         }
+        // After a leap of the monotonic clock, the wall clocks are the only witness. Their median wavers as it changes
+        // nodes, and each step forward after a step back would be counted again.
+        let wavers = monotonic_ns - counted_ns > TOLERANCE_NS
+            && self.last.wall_ns.saturating_sub(now.wall_ns) <= TOLERANCE_NS;
+        let last_wall_ns = if wavers { self.last.wall_ns.max(now.wall_ns) } else { now.wall_ns };
         Self {
-            last: now,
+            last: ClockSample { wall_ns: last_wall_ns, ..now },
             monotonic_surplus_ns: monotonic_ns - counted_ns,
             wall_surplus_ns: wall_ns - counted_ns,
             paused_surplus_ns: gap_ns.saturating_sub(counted_ns),
@@ -113,6 +118,11 @@ mod tests {
         let elapsed_time = (1..=100).map(dials).fold(ElapsedTime::start(dials(0)), ElapsedTime::at);
         let aged_ns = elapsed_time.elapsed_ns - elapsed_time.paused_ns;
         assert!(aged_ns <= 100_000_000_000, "records age by more than has passed");
+    }
+
+    #[test]
+    fn wall_clocks_that_waver_after_a_leap_of_the_monotonic_one_are_not_counted_twice() {
+        assert!(count((1..=8).map(|second| (WEEK, second % 2 * 3))) <= 8 + 3);
     }
 
     #[test]
