@@ -3,7 +3,8 @@
 //! A replica that lacks much accepts a snapshot at once. In the write before it, the store notes each tag's missing
 //! range as a gap, which is never served and outlasts a restart. What is left to copy then only shrinks, so the copy
 //! races nothing, and takes only what the node's [throttle](crate::catch_up_throttle) finds to be spare,
-//! unless fewer than a majority of the voters are whole and in reach.
+//! unless fewer than a majority of the voters are whole and in reach. A replica that needs another snapshot
+//! meanwhile may copy twice what it has missed without pacing.
 //! Until it ends, the replica sends readers elsewhere, and its leader [does not count it](super::copies).
 //!
 //! The gaps are copied in [batches](Batch), one page at a time, each as large as the throttle allows. A gap
@@ -153,7 +154,8 @@ impl Backfill {
         tracing::info!(shard = %log.shard, tags = gaps.len(), "following the leader, and copying old records meanwhile");
         log.ballot.0.has_deferred_copy = true;
         cx.store.note_uncopied(log.shard, log.ballot.0, &gaps);
-        self.unpaced_bytes = unpaced_bytes;
+        let unspent_bytes = if self.is_empty() { 0 } else { self.unpaced_bytes };
+        self.unpaced_bytes = unspent_bytes.saturating_add(unpaced_bytes);
         self.waiting.extend(gaps);
         self.may_have_unclaimed = true;
     }

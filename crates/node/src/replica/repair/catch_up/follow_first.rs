@@ -47,8 +47,15 @@ impl ReplicaFetcher {
         let ranges = Vec::from_iter(offer.state.tags.extents().filter_map(rest));
         if offer.state.format >= backfill::FORMAT {
             let unpaced_bytes = std::mem::take(&mut self.unpaced_bytes);
-            let is_new = log.applied.index == 0;
-            return backfill.begin(ranges, if is_new { 0 } else { unpaced_bytes }, log, cx);
+            let missed_bytes =
+                offer.state.counters.weight().saturating_sub(log.state.counters.weight());
+            let unpaced_bytes = match backfill.is_empty() {
+                _ if log.applied.index == 0 => 0,
+                true => unpaced_bytes,
+                // It has fallen behind again. Unless it gains on that, its gaps could grow for ever.
+                false => unpaced_bytes.max((missed_bytes as usize).saturating_mul(2)),
+            };
+            return backfill.begin(ranges, unpaced_bytes, log, cx);
         }
         tracing::warn!(shard = %log.shard, "commits need this replica, so it copies old records later");
         cx.store.condemn_all(log.shard, ranges);
