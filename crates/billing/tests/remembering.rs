@@ -202,6 +202,8 @@ fn what_version_2_charged_is_not_charged_again_and_later_stalls_are_billed() {
         );
         assert_eq!(it.pair(&format!("stalled under {partitioner}"), upgraded_at + 1), "charged");
     }
+    it.pass(25 * 60 * MINUTE);
+    assert_eq!(it.pair("held", upgraded_at), "expired");
 }
 
 #[test]

@@ -114,13 +114,13 @@ impl Model {
         let may_be_held = ad.was_shown && (ad.is_ahead || ad.ts <= self.floor);
         let is_whole = copies.impressions > 0;
         ad.is_ahead && (!is_whole || copies.late_clicks > 0)
-            || !is_whole && self.is_kept(ad).is_none()
+            || !is_whole && !ad.is_charged && self.is_kept(ad).is_none()
             || !ad.is_charged && if is_whole { ad.ts <= self.floor } else { may_be_held }
     }
 
     /// How the rows of the ad's clicks begin, and then those of its late clicks.
     fn take(&mut self, id: usize, copies: Copies) -> Vec<&'static str> {
-        let is_kept = self.is_kept(self.ads[id]) == Some(true);
+        let is_kept = self.is_kept(self.ads[id]);
         let (ad, mut rows) = (&mut self.ads[id], Vec::new());
         let unmatched = |row| if self.is_old_version { "unbilled no_impression" } else { row };
         let (row, late_row) = match copies.impressions {
@@ -137,7 +137,9 @@ impl Model {
                 };
                 ("unbilled duplicate", late_row)
             }
-            0 if is_kept => {
+            // It has been charged, so either way it must not be again.
+            0 if is_kept.is_none() => ("unbilled", "unbilled no_impression"),
+            0 if is_kept == Some(true) => {
                 if copies.clicks > 0 && !std::mem::replace(&mut ad.is_charged, true) {
                     rows.push("charged");
                 }
