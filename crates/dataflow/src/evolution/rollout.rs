@@ -56,7 +56,8 @@ impl Rollout {
         }
         let refusals = rewiring.refusals(definition, !release.wiring.is_empty());
         check_late_events(now, &release).map_err(misfit)?;
-        let new_archives = compare_archives(now, present.as_ref(), &graph).map_err(misfit)?;
+        let new_archives = present.as_ref().map(|it| compare_archives(it, &graph));
+        let new_archives = new_archives.transpose().map_err(misfit)?.unwrap_or_default();
         let rollout = Self::reshape(&planned, release, &graph, &new_archives)?;
         if refusals.is_empty() { Ok(rollout) } else { Err(summarize(refusals)) }
     }
