@@ -43,6 +43,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [An impression that is sent again gets a covered refund rejected](resent-impression-gets-a-covered-refund-rejected.md) *(open)*
 - [`status` said that all adjustments were rejected, where half were](status-miscounts-rejects-after-a-takeover.md)
 - [A takeover during a repartitioning charges impressions twice](takeover-in-a-repartition-charges-twice.md)
+- [Impressions beyond the grace keep the smallest disk full](optional-impressions-keep-the-smallest-disk-full.md) *(open)*
 
 ## The stream engine
 
@@ -322,7 +323,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 
 ## Transactions
 
-- [An abort after a failover killed a producer of librdkafka](abort-after-a-failover-kills-a-librdkafka-producer.md)
+- [An abort after a failover killed a producer of librdkafka](abort-after-a-failover-kills-a-librdkafka-producer.md) *(open)*
 - [An administrator could not abort another user's transaction](administrator-cannot-abort-a-transaction.md)
 - [Busy transactions were refused their offsets](busy-transactions-are-refused-their-offsets.md)
 - [One record that was too large made KafkaJS lose the next transaction](committed-transaction-lacks-records-after-an-abort.md)
@@ -346,6 +347,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A shard that was down kept other transactions from timing out](shard-that-is-down-stops-other-timeouts.md)
 - [A slow log loses a transactional producer's clicks](slow-log-loses-a-transactional-producers-clicks.md)
 - [A transactional KafkaJS producer never went on in a topic that was created again](transactional-kafkajs-is-refused-for-good-by-a-new-topic.md)
+- [librdkafka was told that a committed transaction was aborted](librdkafka-is-told-that-a-committed-transaction-is-aborted.md)
+- [The retry that tells a late request from a live one broke three clients](retries-after-an-abort-break-clients.md)
 
 ## Schemas
 
@@ -365,7 +368,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Java's producer could not find a schema with a field after a oneof](java-producer-cannot-find-a-schema-with-a-oneof.md)
 - [One followed schema made a task panic at each start](one-followed-schema-stalls-billing.md)
 - [A Protobuf schema of 200 KB took gigabytes](one-schema-takes-all-of-a-nodes-memory.md)
-- [A Protobuf refund was read as a sale](protobuf-record-is-read-as-another-message.md)
+- [A Protobuf refund was read as a sale](protobuf-record-is-read-as-another-message.md) *(open)*
 - [Protobuf files that protoc takes lost every click](protobuf-that-protoc-takes-loses-clicks.md)
 - [A followed registry that was six seconds behind lost clicks](registry-behind-one-url-loses-clicks.md)
 - [A restore that lost a schema lost later clicks](restore-that-loses-a-schema-loses-later-clicks.md) *(open)*
@@ -377,6 +380,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Tombstones with Confluent's keys missed their rows](tombstones-of-confluents-keys-miss-their-rows.md) *(open)*
 - [Two slow schemas stopped a node's registry](two-slow-schemas-stop-a-nodes-registry.md)
 - [Unread lists of schemas took gigabytes](unread-lists-of-schemas-take-gigabytes.md)
+- [The registry refused a deletion that it had just made](registry-refuses-its-own-deletion.md)
 
 ## Kafka consumers and groups
 
@@ -460,6 +464,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A clock step of under a minute was believed as soon as it was undone](step-under-a-minute-is-believed-once-undone.md)
 - [Punctual clicks were marked late after the clocks had been corrected](punctual-click-is-called-late-after-clocks-are-corrected.md)
 - [A second jump of the clocks inherited the wait of the first](two-short-clock-jumps-close-windows-early.md)
+- [A leader whose monotonic clock had leapt ran the log's time at up to three times the speed](wavering-clocks-are-counted-twice.md)
 
 ## Elections, replicas and moves
 
@@ -498,6 +503,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A node that takes no new connections keeps its leads](node-that-takes-no-connections-keeps-its-leads.md) *(open)*
 - [A node took its own earlier process for a rival, and stopped its shards](one-death-stops-a-shard-after-two-restarts.md)
 - [A restarted node was sent the same entries again and again](restarted-node-is-sent-the-same-entries-again-and-again.md)
+- [A replica that kept falling behind never ended its backfill](backfill-loses-ground-at-each-snapshot.md)
 
 ## Damaged, lost and mistaken disks
 
