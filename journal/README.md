@@ -116,6 +116,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 | --- | --- | --- |
 | [transactions](transactions.md) | A transaction is staged out of sight, decided by one command, and published by a copy. | In Kafka's layout, one open transaction on `clicks` would stop cutoffs for as long as it lasts. |
 | [schema-registry](schema-registry.md) | Schemas are a tag on the control shard, to which any node appends. Ids follow the clock. | Skipping ids at a restore was not enough: a burst overtakes the next restore. |
+| [schema-parsers](schema-parsers.md) | Avro and Protobuf schemas are read by parsers of our own, which go only by what a schema says about bytes. | The libraries refused schemas that Java and protoc take, and one small schema could end a node. |
 | [converting-sinks-tables](converting-sinks-tables.md) | An old sink's keys are converted once, by reading its stream again. | Old tables kept getting shifted times. |
 | [client-libraries](client-libraries.md) | An unrecognised client gets the strict rules for retries. | After a franz-go purge, 40 of 40 acknowledged records are stored, instead of 20. |
 | [compaction](compaction.md) | Compaction copies the surviving records to a second tag. | A topic settles at 1.5 to 2.5 times its live size. |
