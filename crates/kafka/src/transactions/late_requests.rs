@@ -19,6 +19,8 @@ use tagline_log::transaction::Producer;
 const MAX_ENTRIES: usize = 50_000;
 /// franz-go has a connection for each kind of request.
 const MAX_CLEARED: usize = 4;
+/// A client may repeat several requests in turn. Java alternates between two, however many it has queued.
+const MAX_REFUSED: usize = 16;
 
 /// The connection on which a request came.
 #[derive(Clone, Copy)]
@@ -73,8 +75,8 @@ struct Turn {
     last: Option<u64>,
     /// Those that were accepted from then on are newer. If it is not set, all are.
     since: Option<Instant>,
-    /// The connection and the digest of the last request, if that was refused.
-    refused: Option<(u64, u64)>,
+    /// The connection and the digest of the latest requests that were refused since one was taken, oldest first.
+    refused: Vec<(u64, u64)>,
     used: Instant,
 }
 
@@ -110,13 +112,17 @@ impl LateRequests {
         let since = Some(lead.began).max(self.forgotten_until).filter(|_| !is_never_repeated);
         let turn = self.turn(series, lead.term, since, now);
         let is_newest = turn.last == Some(via.number) || Some(via.accepted) > turn.since;
-        let is_retry = turn.refused.replace((via.number, digest)) == Some((via.number, digest));
+        let is_retry = turn.refused.contains(&(via.number, digest));
         if !(is_newest && is_clear || is_retry) {
+            if turn.refused.len() == MAX_REFUSED {
+                turn.refused.remove(0);
+            }
+            turn.refused.push((via.number, digest));
             return false;
         }
         // A rival that connected a moment ago is no late copy of the last registration.
         let since = if let Series::Registrations(_) = series { via.accepted } else { now };
-        (turn.last, turn.since, turn.refused) = (Some(via.number), Some(since), None);
+        (turn.last, turn.since, turn.refused) = (Some(via.number), Some(since), Vec::new());
         if let Some((producer, number)) = aborted {
             self.clear(producer, number, via);
         }
@@ -152,7 +158,7 @@ impl LateRequests {
             self.forgotten_until =
                 make_room(&mut self.turns, |it| it.used).max(self.forgotten_until);
         }
-        let fresh = || Turn { term, last: None, since, refused: None, used: now };
+        let fresh = || Turn { term, last: None, since, refused: Vec::new(), used: now };
         let turn = self.turns.entry(key).or_insert_with(fresh);
         if turn.term != term {
             *turn = fresh();
@@ -254,6 +260,22 @@ mod tests {
             [false, false, true, true]
         );
         assert!(!node.takes(OFFSETS, 5, 0, 10));
+    }
+
+    #[test]
+    fn a_retry_is_taken_although_another_request_was_refused_in_between() {
+        let mut node = Node::new();
+        node.lead = Lead { term: 2, began: node.at(10) };
+        let taken = [1, 2, 1, 2].map(|it| node.takes(STEPS, 5, it, 11));
+        assert_eq!(taken, [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_refusal_vouches_for_no_other_connection_and_ends_when_a_request_is_taken() {
+        let mut node = Node::new();
+        node.lead = Lead { term: 2, began: node.at(10) };
+        let taken = [3, 4, 11, 3].map(|it| node.takes(STEPS, it, 1, 12));
+        assert_eq!(taken, [false, false, true, false]);
     }
 
     #[test]
