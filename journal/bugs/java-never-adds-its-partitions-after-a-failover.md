@@ -8,6 +8,6 @@
 
 **Fix.** It remembers the last 16 refusals since it took a request, each with its connection. Offsets and registrations go by the same code.
 
-**Test.** `a_retry_is_taken_although_another_request_was_refused_in_between`. With the fix, the same load met no stuck producer in six clusters, after 24 faults in each.
+**Test.** `a_retry_is_taken_although_another_request_was_refused_in_between`. With the fix, the same load met no stuck producer in six clusters, after 143 faults in all.
 
 **Cost.** Up to 256 bytes for each series of requests whose last one was refused.
