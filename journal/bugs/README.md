@@ -44,6 +44,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [`status` said that all adjustments were rejected, where half were](status-miscounts-rejects-after-a-takeover.md)
 - [A takeover during a repartitioning charges impressions twice](takeover-in-a-repartition-charges-twice.md)
 - [Impressions beyond the grace keep the smallest disk full](optional-impressions-keep-the-smallest-disk-full.md) *(open)*
+- [Explanations stop the charges of an old job](explanations-stop-the-charges.md) *(open)*
 
 ## The stream engine
 
@@ -349,6 +350,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A transactional KafkaJS producer never went on in a topic that was created again](transactional-kafkajs-is-refused-for-good-by-a-new-topic.md)
 - [librdkafka was told that a committed transaction was aborted](librdkafka-is-told-that-a-committed-transaction-is-aborted.md)
 - [The retry that tells a late request from a live one broke three clients](retries-after-an-abort-break-clients.md)
+- [Java never added its partitions after a failover](java-never-adds-its-partitions-after-a-failover.md)
 
 ## Schemas
 

@@ -114,3 +114,4 @@ Each review was made by a model that had not written the code under review. A re
 - [An independent review of what the other reviews changed](second-look.md)
 - [Review: what the names of `node` and `store` tell a newcomer](names.md)
 - [New write paths, copies and a followed registry, each beside an older feature](write-paths-and-a-followed-registry.md)
+- [Tests of the first fixes for format 23](first-fixes-for-format-23.md)
