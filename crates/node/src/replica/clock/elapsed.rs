@@ -33,6 +33,8 @@ pub(crate) struct ElapsedTime {
     wall_surplus_ns: u64,
     /// The part of the monotonic surplus in which this node did not run. It is counted first.
     paused_surplus_ns: u64,
+    /// By how much the wall clocks have gone back in small steps, and have not made up for it.
+    setback_ns: u64,
     /// The running time at which neither surplus was beyond the tolerance.
     agreed_at: Duration,
     /// What has been counted, and not yet taken.
@@ -48,10 +50,25 @@ impl ElapsedTime {
             monotonic_surplus_ns: 0,
             wall_surplus_ns: 0,
             paused_surplus_ns: 0,
+            setback_ns: 0,
             agreed_at: now.running,
             elapsed_ns: 0,
             paused_ns: 0,
         }
+    }
+
+    /// How far the wall clocks are beyond what was counted, and their new setback.
+    ///
+    /// Their median wavers as it changes nodes. A step forward that only makes up for a step back is no time that has
+    /// passed, although a leap of the monotonic clock would seem to confirm it.
+    fn wall_advance(&self, wall_ns: u64, running_ns: u64) -> (u64, u64) {
+        let ahead_ns = self.wall_surplus_ns.saturating_add(wall_ns);
+        let advance_ns = ahead_ns.saturating_sub(self.last.wall_ns);
+        let fall_ns =
+            Some(self.last.wall_ns.saturating_sub(ahead_ns)).filter(|&it| it <= TOLERANCE_NS);
+        let made_up_ns = advance_ns.saturating_sub(running_ns).min(self.setback_ns);
+        let setback_ns = self.setback_ns - made_up_ns + fall_ns.unwrap_or(0);
+        (advance_ns - made_up_ns, setback_ns.min(TOLERANCE_NS))
     }
 
     /// The same stopwatch at a later moment.
@@ -60,8 +77,7 @@ impl ElapsedTime {
         let running_ns = now.running.saturating_sub(self.last.running).as_nanos() as u64;
         let gap_ns = self.paused_surplus_ns.saturating_add(monotonic_ns.saturating_sub(running_ns));
         let monotonic_ns = self.monotonic_surplus_ns.saturating_add(monotonic_ns);
-        let wall_ns =
-            self.wall_surplus_ns.saturating_add(now.wall_ns).saturating_sub(self.last.wall_ns);
+        let (wall_ns, setback_ns) = self.wall_advance(now.wall_ns, running_ns);
         let counted_ns = monotonic_ns.min(wall_ns);
         let elapsed_ns = self.elapsed_ns.saturating_add(counted_ns);
         let paused_ns = self.paused_ns.saturating_add(gap_ns.min(counted_ns));
@@ -69,13 +85,9 @@ impl ElapsedTime {
         if !agrees && now.running > self.agreed_at + GRACE {
             return Self { elapsed_ns, paused_ns, ..Self::start(now) };
         }
-        // After a leap of the monotonic clock, the wall clocks are the only witness. Their median wavers as it changes
-        // nodes, and each step forward after a step back would be counted again.
-        let wavers = monotonic_ns - counted_ns > TOLERANCE_NS
-            && self.last.wall_ns.saturating_sub(now.wall_ns) <= TOLERANCE_NS;
-        let last_wall_ns = if wavers { self.last.wall_ns.max(now.wall_ns) } else { now.wall_ns };
         Self {
-            last: ClockSample { wall_ns: last_wall_ns, ..now },
+            last: now,
+            setback_ns,
             monotonic_surplus_ns: monotonic_ns - counted_ns,
             wall_surplus_ns: wall_ns - counted_ns,
             paused_surplus_ns: gap_ns.saturating_sub(counted_ns),
@@ -123,6 +135,19 @@ mod tests {
     #[test]
     fn wall_clocks_that_waver_after_a_leap_of_the_monotonic_one_are_not_counted_twice() {
         assert!(count((1..=8).map(|second| (WEEK, second % 2 * 3))) <= 8 + 3);
+    }
+
+    #[test]
+    fn wall_clocks_that_wavered_before_a_leap_of_the_monotonic_one_are_not_counted_twice() {
+        let leads = [(0, 4), (0, 4), (0, 0), (0, 4), (WEEK, 4)];
+        let from_second = |second: u64, (monotonic, wall): (u64, u64)| ClockSample {
+            monotonic: Duration::from_secs(second + monotonic),
+            wall_ns: (second + wall) * 1_000_000_000,
+            running: Duration::from_secs(second),
+        };
+        let samples = (1..).zip(leads).map(|(second, leads)| from_second(second, leads));
+        let stopwatch = samples.fold(ElapsedTime::start(from_second(0, (0, 4))), ElapsedTime::at);
+        assert!(stopwatch.elapsed_ns <= 5_000_000_000, "{}", stopwatch.elapsed_ns);
     }
 
     #[test]
