@@ -50,6 +50,9 @@ class Disk:
     def bytes_written(self):
         return 512 * int((self.path / "stat").read_text().split()[6]) if self.number else 0
 
+    def bytes_read(self):
+        return 512 * int((self.path / "stat").read_text().split()[2]) if self.number else 0
+
 
 class ControlGroup:
     """Counts and limits what its processes write to one disk.
