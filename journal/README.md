@@ -179,6 +179,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 | [pacing-a-fleet](pacing-a-fleet.md) | Many producers of a job's input are always paced. | The cluster saved 0.6 to 1.2 cores, and the producers 1.1 to 2.5. |
 | [recompressing](recompressing.md) | A job's input that fits no columns is stored in zstd. | A third fewer bytes, for a quarter more CPU. |
 | [where-the-time-goes](where-the-time-goes.md) | Every process times each phase of a record's way. | The p50 is three commits and their beats. The p99 is the disk's slow spells, which a plain writer meets too. |
+| [time-before-the-tail-work](time-before-the-tail-work.md) | The main job was timed in turn with 0.6.0, phase by phase. | The first fixes for format 23 cost no time that three runs show. |
 | [commit-path](commit-path.md) | A node sends before it applies, and writes jobs' input with direct I/O. | The p50 fell from 36.9 to 19.3 ms, of which the cached write-ahead log gives back about 3. |
 | [direct-wal](direct-wal.md) | The write-ahead log is written directly, through io_uring, and read back into the page cache. | It saves the nodes a fifth of their CPU. Without reading back, takeovers take twice as long. |
 | [log-threads](log-threads.md) | Leaders pace their rounds, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
