@@ -7,6 +7,7 @@
 //! by one that it builds on.
 
 mod api;
+mod duration_text;
 mod error;
 mod evolution;
 pub mod graph;
@@ -32,6 +33,7 @@ pub use api::{
 };
 pub use api::{INPUT_PARAM, SCHEMA_PARAM};
 pub use api::{RecordContents, RejectedRecord};
+pub use duration_text::{UNCLEAR_UNIT, has_unclear_unit, parse_duration};
 pub use error::PlanError;
 pub use evolution::{Replacement, ReplacementSpec, Rollout};
 pub use graph::Params;

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use sqlparser::ast::{Ident, Query};
 use sqlparser::tokenizer::Span;
-use tagline_stream::JobSpec;
 use tagline_stream::schema::SchemaTexts;
+use tagline_stream::{JobSpec, UNCLEAR_UNIT, has_unclear_unit};
 
 use crate::bind::{self, Order, Relation, Startup, StreamSchema, Tables};
 use crate::error::{Result, SqlError, refuse};
@@ -248,9 +248,9 @@ impl Session {
             "standbys" => self.standbys = Some(count()?),
             "take-over" => self.taken_over = value.split(',').map(|it| it.trim().into()).collect(),
             "grace" | "horizon" | "marker-interval" | "table.exec.state.ttl"
-                if self.version >= Version::Fourth && bind::has_unclear_unit(&value) =>
+                if self.version >= Version::Fourth && has_unclear_unit(&value) =>
             {
-                return refuse(span, bind::UNCLEAR_UNIT);
+                return refuse(span, UNCLEAR_UNIT);
             }
             "grace" | "horizon" | "marker-interval" => match humantime::parse_duration(&value) {
                 Ok(_) => _ = self.spec.params.insert(name, value),

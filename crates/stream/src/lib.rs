@@ -15,7 +15,6 @@ pub mod cli;
 pub use cli::main;
 pub use tagline_dataflow::Rollout;
 pub use tagline_dataflow::Shortage;
-pub use tagline_dataflow::millis;
 pub use tagline_dataflow::{
     AgedTimers, Birth, Chores, Decoded, Definition, Either, Job, Keyed, LogClocks, Message,
     Movable, Out, Params, Placement, Process, Reject, Sessions, Side, Sink, Source, State, Stream,
@@ -31,6 +30,9 @@ pub use tagline_dataflow::{JobSpec, PlanError, Replacement, ReplacementSpec, Rep
 pub use tagline_dataflow::{NotWhole, whole_number};
 pub use tagline_dataflow::{RecordContents, RejectedRecord};
 pub use tagline_dataflow::{Rehearsal, Scheduler, Written};
+#[doc(hidden)]
+pub use tagline_dataflow::{UNCLEAR_UNIT, has_unclear_unit};
+pub use tagline_dataflow::{millis, parse_duration};
 pub use tagline_log::{Fullness, MAX_STAMP_LEAD};
 pub use tagline_metadata::{Partitioner, Priority};
 pub use tagline_schema as schema;

@@ -8,6 +8,7 @@ use tagline_metadata::{CodeVersion, Release};
 use tagline_state::encoding::put;
 
 use super::job::Job;
+use crate::duration_text::{UNCLEAR_UNIT, is_read_as_months};
 use crate::error::PlanError;
 use crate::graph::{Graph, Params};
 
@@ -166,6 +167,25 @@ impl Definition {
         params.retain(|name, _| job.knows(name) || changes.contains_key(name));
         params.extend(job.respelled);
         params
+    }
+
+    /// The same for `changes` that a user has typed. It refuses a duration whose unit is unclear.
+    pub fn inherit_typed(
+        &self,
+        earlier: &Params,
+        changes: Vec<(String, String)>,
+    ) -> Result<Params, PlanError> {
+        let params = self.inherit(earlier, changes.clone());
+        let job = self.define(&params);
+        let is_unclear = |(name, given): &(String, String)| {
+            job.value_of(name).is_some_and(|shown| is_read_as_months(given, shown))
+        };
+        match changes.into_iter().find(is_unclear) {
+            Some((name, value)) => {
+                Err(PlanError::BadParameter { name, value, reason: UNCLEAR_UNIT.into() })
+            }
+            None => Ok(params),
+        }
     }
 
     /// Runs the job's function with these parameters, which gives one partition's operators.

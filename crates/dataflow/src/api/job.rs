@@ -122,6 +122,11 @@ impl Job {
         self.error.map_or(Ok(graph), Err)
     }
 
+    /// How it spells the value that it has read for a parameter.
+    pub(super) fn value_of(&self, name: &str) -> Option<&str> {
+        self.known.iter().find(|it| it.0 == name).map(|it| it.1.as_str())
+    }
+
     /// The value of `--param name=...`. If it does not parse, the job is refused.
     ///
     /// It is fixed for as long as the job keeps its state, unless it is [`Job::adjustable`].

@@ -30,7 +30,7 @@ pub(crate) use from_schema::StreamSchema;
 pub(crate) use order::Order;
 pub(crate) use rank::check_limits;
 pub use startup::Startup;
-pub(crate) use table::{UNCLEAR_UNIT, fit, has_unclear_unit, stream_of, table};
+pub(crate) use table::{fit, stream_of, table};
 pub(crate) use zone::set_zone;
 
 use crate::error::{Result, refuse};

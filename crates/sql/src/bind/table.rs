@@ -2,7 +2,7 @@
 
 use sqlparser::ast::{self, Ident, Spanned};
 use tagline_batch::KeyFormat;
-use tagline_stream::millis;
+use tagline_stream::{UNCLEAR_UNIT, has_unclear_unit, millis};
 
 use super::expr::Binder;
 use super::from_schema::{self, StreamSchema};
@@ -290,11 +290,4 @@ fn fits(given: Type, column: Type) -> bool {
         (Type::Timestamp | Type::Zoned(_), Type::Date) => false,
         _ => given.common(column).is_some(),
     }
-}
-
-pub(crate) const UNCLEAR_UNIT: &str = "the unit M may mean minutes or months; write min or months";
-
-/// Whether a duration has the unit that Flink takes for minutes, and the rest of Tagline for months.
-pub(crate) fn has_unclear_unit(duration: &str) -> bool {
-    duration.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M")
 }

@@ -426,3 +426,19 @@ fn a_time_of_zero_is_stored_as_one_that_the_last_release_reads_alike() {
         );
     }
 }
+
+#[test]
+fn a_parameter_in_minutes_or_months_is_refused_when_it_is_typed_and_kept_when_it_is_stored() {
+    let mut params = crate::harness::spec(&format!("{TABLES} {COUNTS}")).params;
+    let typed = |params: &_, name: &str, value: &str| {
+        SQL.inherit_typed(params, vec![(name.into(), value.into())]).map_err(|it| it.to_string())
+    };
+    for name in ["state-ttl", "grace", "horizon", "history", "marker-interval"] {
+        assert!(typed(&params, name, "30M").unwrap_err().contains("minutes or months"), "{name}");
+    }
+    assert!(typed(&params, "sql", "30M").is_ok(), "a text is no duration");
+    params.insert("state-ttl".into(), "30M".into());
+    let upgraded = typed(&params, "grace", "30min").unwrap();
+    assert_eq!(upgraded["state-ttl"], "30M");
+    assert!(SQL.build(&upgraded).is_ok());
+}

@@ -1,5 +1,7 @@
 //! Giving a job another number of tasks: plan its next generation, and watch the controller hand over to that.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail, ensure};
 use tagline_dataflow::plan::Rescaling;
 use tagline_metadata::{Admin, Catalog, Edit, Job, Phase, Rejection};
@@ -30,8 +32,8 @@ pub struct RescaleArgs {
     #[arg(long, group = "change", conflicts_with_all = ["tasks", "input_partitions", "param", "check"])]
     cancel: bool,
     /// How long to wait for the new tasks to take over. The rescale goes on after that
-    #[arg(long, value_name = "TIME", default_value = "10m")]
-    wait: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = crate::parse_duration)]
+    wait: Duration,
 }
 
 impl RescaleArgs {
@@ -81,7 +83,7 @@ impl RescaleArgs {
             return Ok(format!("{name} will have {counted} once it has been resumed{stages}"));
         }
         let handover = Handover { name, id: job.id, tasks, version, noun: "rescale" };
-        if let Err((task, error)) = handover.follow(admin, *self.wait).await? {
+        if let Err((task, error)) = handover.follow(admin, self.wait).await? {
             bail!("task {task} fails, so the rescale waits: {error}");
         }
         Ok(format!("{name} runs as {counted}{stages}"))

@@ -43,8 +43,8 @@ pub struct StartArgs {
     #[arg(long = "input", value_name = "NAME=OTHER", value_parser = inputs::renaming)]
     inputs: Vec<(String, String)>,
     /// How long to keep input that the job has read, such as 10s [default: 7 days, up to 1 GiB]
-    #[arg(long, value_name = "TIME")]
-    input_retention: Option<humantime::Duration>,
+    #[arg(long, value_name = "TIME", value_parser = crate::parse_duration)]
+    input_retention: Option<Duration>,
     /// Let a new job write to the outputs of a removed one. It reads all input that is still kept,
     /// so it writes those results a second time
     #[arg(long)]
@@ -57,8 +57,8 @@ pub struct StartArgs {
     #[command(flatten)]
     replay: ReplayArgs,
     /// How long to wait for its tasks to run
-    #[arg(long, value_name = "TIME", default_value = "2m")]
-    wait: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "2m", value_parser = crate::parse_duration)]
+    wait: Duration,
 }
 
 pub(super) fn parameter(text: &str) -> Result<(String, String), &'static str> {
@@ -112,7 +112,7 @@ impl StartArgs {
         };
         let tasks = plan.tasks.len();
         let bar = ProgressBar::new(tasks as u64);
-        admin.await_job(name, *self.wait, |running| bar.set_position(running as u64)).await?;
+        admin.await_job(name, self.wait, |running| bar.set_position(running as u64)).await?;
         bar.finish_and_clear();
         let tasks = if tasks == 1 { "1 task is".into() } else { format!("{tasks} tasks are") };
         let (partitions, span) = (describe_partitions(&plan), self.replay.describe());
@@ -163,7 +163,9 @@ impl StartArgs {
         let standbys = standbys.unwrap_or(earlier.standbys);
         let build = |params: &_| definition.build(params).context("the job cannot start");
         let params = params.into_iter().chain(self.inputs.clone()).collect();
-        let mut params = definition.inherit(&earlier.release.params, params);
+        let mut params = definition
+            .inherit_typed(&earlier.release.params, params)
+            .context("the job cannot start")?;
         if catalog.job(name).is_none() {
             inputs::pin_bare_types(definition, &mut params, catalog)?;
         }
@@ -211,7 +213,7 @@ impl StartArgs {
             copy.judge(&self.start_edit(plan))?;
         }
         let fitted =
-            tokio::time::timeout(*self.wait, fit_outputs(admin, definition, &spec, catalog));
+            tokio::time::timeout(self.wait, fit_outputs(admin, definition, &spec, catalog));
         let catalog =
             fitted.await.context("the job's outputs are still being moved; try again")??;
         let plan = definition.plan(&spec, &catalog).context("the job cannot start")?;
@@ -248,7 +250,7 @@ impl StartArgs {
     fn start_edit(&self, plan: Plan) -> Edit {
         Edit::StartJob {
             plan,
-            input_retention: self.input_retention.map(Duration::from),
+            input_retention: self.input_retention,
             keeps_standbys: self.standbys.is_none(),
             reprocess: self.reprocess,
         }

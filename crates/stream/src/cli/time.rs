@@ -37,8 +37,7 @@ fn since_1970(number: u64) -> Option<Timestamp> {
 }
 
 fn relative(text: &str, now: &Zoned) -> Option<Timestamp> {
-    // To some "30M" is minutes, and to others months.
-    if text.split(|it: char| !it.is_alphabetic()).any(|word| word == "M") {
+    if crate::has_unclear_unit(text) {
         return None;
     }
     let text = &*text.to_lowercase();

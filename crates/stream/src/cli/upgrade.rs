@@ -61,8 +61,8 @@ pub struct RolloutArgs {
     /// The job's name
     name: String,
     /// How long to wait for its tasks to be replaced
-    #[arg(long, value_name = "TIME", default_value = WAIT)]
-    wait: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = WAIT, value_parser = crate::parse_duration)]
+    wait: Duration,
 }
 
 impl UpgradeArgs {
@@ -70,7 +70,10 @@ impl UpgradeArgs {
     #[doc(hidden)]
     pub fn setting(job: &str, name: &str, value: &str) -> Self {
         Self {
-            job: RolloutArgs { name: job.into(), wait: WAIT.parse().expect("it is a time") },
+            job: RolloutArgs {
+                name: job.into(),
+                wait: crate::parse_duration(WAIT).expect("it is a time"),
+            },
             to: None,
             params: vec![(name.into(), value.into())],
             replacing: ReplaceOptions::default(),
@@ -115,7 +118,8 @@ impl UpgradeArgs {
             let job = self.job.find_after_handover(admin).await?;
             let format = admin.catalog().await?.format();
             let definition = self.definition(&job, definitions, format)?;
-            let mut params = definition.inherit(&job.plan.release.params, self.params.clone());
+            let mut params =
+                definition.inherit_typed(&job.plan.release.params, self.params.clone())?;
             super::inputs::pin_bare_types(definition, &mut params, &admin.catalog().await?)?;
             let rollout = Rollout::upgrade(&job, &definition, &params, definitions);
             let (rollout, code) = (rollout.map_err(advise_replacing)?, definition.code());
@@ -158,11 +162,11 @@ impl UpgradeArgs {
         let mut catalog = admin.catalog().await?;
         let definition = self.definition(&job, definitions, catalog.format())?;
         let Release { code, params: before, .. } = &job.plan.release;
-        let params = definition.inherit(before, self.params.clone());
+        let params = definition.inherit_typed(before, self.params.clone())?;
         let has_size = self.tasks.is_none_or(|it| it as usize == job.plan.tasks.len());
         if (&definition.code(), &params) == (code, before) && has_size {
             if job.replacement().is_some() && !self.check {
-                return ReplaceRequest::rejoin(admin, &job, &catalog, **wait).await;
+                return ReplaceRequest::rejoin(admin, &job, &catalog, *wait).await;
             } else if !self.reprocess {
                 return Ok(format!("{name} runs {code} with these parameters already"));
             } else if job.has_reprocessed() {
@@ -189,7 +193,7 @@ impl UpgradeArgs {
             taken_over: self.take_over,
             compacted: Vec::new(),
             command: Command::JobUpgrade,
-            wait: **wait,
+            wait: *wait,
         };
         match self.check {
             true => request.check(admin, definitions, &mut catalog).await,
@@ -288,7 +292,7 @@ impl RolloutArgs {
                 return Ok(job);
             }
             ensure!(
-                job.running && began.elapsed() < *self.wait,
+                job.running && began.elapsed() < self.wait,
                 Rejection::Rescaling(self.name.clone())
             );
             sleep(POLL).await;
@@ -362,7 +366,7 @@ impl RolloutArgs {
                 return Ok(format!("all {done} tasks of {name} run {code}"));
             }
             ensure!(
-                began.elapsed() < **wait,
+                began.elapsed() < *wait,
                 "only {done} of {tasks} tasks run {code} so far; see `tagline job show {name}`"
             );
             bar.set_position(done as u64);

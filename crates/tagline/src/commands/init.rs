@@ -20,7 +20,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
     /// How long to wait for founders that do not answer
-    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10s", value_parser = tagline_stream::parse_duration)]
     timeout: Duration,
 }
 

@@ -29,7 +29,7 @@ pub struct Changes {
     #[arg(long, value_name = "N")]
     default_partitions: Option<u32>,
     /// How long a log node must be silent before its replicas are rebuilt elsewhere [at first: 30s]
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long, value_parser = tagline_stream::parse_duration, value_name = "TIME")]
     heal_after: Option<Duration>,
     /// Whether tasks are drawn to the machine that leads their home shard [at first: true]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]

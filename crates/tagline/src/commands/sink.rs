@@ -73,7 +73,7 @@ pub struct CreateArgs {
     tasks: Option<u32>,
     /// Keep records for this long after they are in the table, so that they are copied again if
     /// Postgres loses its last commits
-    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "5m", value_parser = tagline_stream::parse_duration)]
     rewind: Duration,
 }
 

@@ -16,7 +16,7 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
     /// Fail after this long, and say what is amiss
-    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = tagline_stream::parse_duration)]
     timeout: Duration,
 }
 

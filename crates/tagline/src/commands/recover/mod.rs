@@ -50,7 +50,7 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["confirm", "lost"])]
     json: bool,
     /// How long to wait for nodes that are still starting, and then for the shards to elect leaders
-    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = tagline_stream::parse_duration)]
     timeout: Duration,
 }
 

@@ -43,7 +43,7 @@ pub struct Args {
     report: report::Args,
     /// Take this machine's clock to be so much later, such as 3days, for a backup that was taken by
     /// clocks that were ahead. The new offsets follow from the time
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = tagline_stream::parse_duration)]
     add_to_clock: Option<Duration>,
     #[command(flatten, next_help_heading = "For `tagline up`")]
     shape: shape::Args,

@@ -77,8 +77,8 @@ struct Amount(Option<u64>);
 
 const UNLIMITED: &str = "unlimited";
 
-fn parse_time(text: &str) -> Result<Amount, humantime::DurationError> {
-    let time = (text != UNLIMITED).then(|| humantime::parse_duration(text)).transpose()?;
+fn parse_time(text: &str) -> Result<Amount, String> {
+    let time = (text != UNLIMITED).then(|| tagline_stream::parse_duration(text)).transpose()?;
     Ok(Amount(time.map(|time| time.as_millis().min(i64::MAX as u128) as u64)))
 }
 
