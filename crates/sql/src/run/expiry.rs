@@ -10,14 +10,29 @@
 //! - An operator retracts only what it has given. It records what that is wherever expiry would change the answer.
 //! - When it renews state from which it could retract a row, it gives that row again. So the next one keeps it as long.
 //! - It passes over the retraction of a row that it has forgotten, which can still come if the two go by event time.
+//!
+//! A join or a top-N can forget a row sooner than the sink would, and so [tells it](ExpiryNotices).
 
-use tagline_stream::{Data, Key, Out, SortedLists, State, Table, Time, Timers};
+use tagline_stream::{ClusterFormat, Data, Key, Out, SortedLists, State, Table, Time, Timers};
 
 /// In milliseconds. There is none if state is kept for ever.
 pub(super) type Ttl = Option<Time>;
 
 /// One call of a timer lets so many of a key's rows go.
 const ROWS_AT_ONCE: usize = 64;
+
+/// The first format whose workers know a change that has [`EXPIRED`](super::flow::EXPIRED).
+const NOTICES_FORMAT: u32 = 23;
+
+/// Whether an operator tells the sink of the rows that it can no longer retract. The sink would otherwise keep such a row
+/// behind the next one of its key, and show it again when that is deleted.
+pub(super) struct ExpiryNotices(pub Option<ClusterFormat>);
+
+impl ExpiryNotices {
+    pub fn are_given(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.has(NOTICES_FORMAT))
+    }
+}
 
 /// The time for which the timer that is being handled was set.
 pub(super) fn timer_time<T>(out: &Out<'_, T>) -> Time {

@@ -9,7 +9,10 @@ use super::conversion::Era;
 use super::expiry::Ttl;
 use crate::value::{GroupKey, PackedRow, Row};
 
-/// A row that is added, with a weight of 1, or retracted, with -1.
+/// The weight of a row that has expired where it was made. Only the result's sink gets such a change, and writes no deletion for it.
+pub(super) const EXPIRED: i8 = -2;
+
+/// A row that is added, with a weight of 1, or retracted, with -1, or that has [`EXPIRED`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Change<T = Row> {
     pub row: T,

@@ -6,15 +6,16 @@ use serde::{Deserialize, Serialize};
 use tagline_stream::{AsOf, Either, Keyed, Out, Process, Stream, Time, Unfinished, VersionedTable};
 
 use super::conversion::{ByEra, Conversion, Era, Switch};
-use super::expiry::{RowExpiry, Ttl, reached, timer_time};
-use super::flow::{Change, Changes, Flow};
+use super::expiry::{ExpiryNotices, RowExpiry, Ttl, reached, timer_time};
+use super::flow::{Change, Changes, EXPIRED, Flow};
 use super::input::{KeyedRows, KeyedUpdate, Update};
 use super::join_conversion::{KeyConversion, era_told_by};
-use super::kept_rows::{Kept, KeptRows};
+use super::kept_rows::KeptRows;
+use super::pairer::{Counted, Joined, Pairer, bytes_of};
 use super::rejects::Rejected;
 use crate::expr::Expr;
 use crate::plan::{Join, Lookup, Node};
-use crate::value::{GroupKey, PackedRow, Row, Value, text_bytes};
+use crate::value::{GroupKey, PackedRow, Row, Value};
 
 /// An event that may make more pairs than this is handled in steps, between which the task can commit.
 const MAX_PAIRS_AT_ONCE: u64 = 32;
@@ -65,7 +66,8 @@ pub(super) fn look_up(
 
 pub(super) fn run(
     [left, right]: [Keyed<GroupKey, KeyedUpdate>; 2],
-    (node, &Join { is_outer, has_right_set, .. }, ttl): (&Node, &Join, Ttl),
+    (node, &Join { is_outer, has_right_set, .. }): (&Node, &Join),
+    (ttl, notices): (Ttl, ExpiryNotices),
     (condition, switch): (ByEra<Expr>, Option<Switch>),
     name: &str,
 ) -> Stream<Joined> {
@@ -89,115 +91,12 @@ pub(super) fn run(
             retracts,
             has_growing_set: has_right_set && !retracts[1],
             expiry: RowExpiry::new(state, name, ttl),
+            notices,
             unfinished: state.unfinished(&names[0]),
             converting: switch.is_some().then(|| state.unfinished(&names[0])),
             conversion: Conversion::new(state, &names[0], switch, false),
         }
     })
-}
-
-pub(super) type Joined = Either<Changes, Rejected>;
-
-/// A change of one side, and how many partners it has found so far.
-type Counted = (Change<PackedRow>, i64);
-
-pub(super) struct Pairer {
-    pub is_outer: [bool; 2],
-    pub condition: ByEra<Expr>,
-    pub sides: [KeptRows; 2],
-    pub widths: [usize; 2],
-    /// Whether the right side is a set whose rows expire. A left row then remembers whether it is paired, so that it
-    /// is not given twice if its partner comes again.
-    has_expiring_set: bool,
-    /// That of the event that is being handled.
-    era: Era,
-}
-
-pub(super) fn bytes_of(change: &Change) -> usize {
-    size_of_val(&change.row[..]) + text_bytes(&change.row)
-}
-
-/// A row of the result, of which `own` is the part of this side.
-pub(super) fn pair(
-    widths: [usize; 2],
-    side: usize,
-    own: Option<&PackedRow>,
-    other: Option<&PackedRow>,
-) -> Row {
-    let mut both = Row::with_capacity(widths[0] + widths[1]);
-    for (part, width) in if side == 0 { [own, other] } else { [other, own] }.into_iter().zip(widths)
-    {
-        match part {
-            Some(part) => part.unpack_into(&mut both),
-            None => both.resize(both.len() + width, Value::Null),
-        }
-    }
-    both
-}
-
-impl Pairer {
-    fn has_rows(&mut self, key: &GroupKey) -> bool {
-        self.sides.iter_mut().any(|it| !it.rows.numbers(key).is_empty())
-    }
-
-    /// Pairs a change with the other side's rows that have these numbers.
-    fn meet(
-        &mut self,
-        (key, side): (&GroupKey, usize),
-        (Change { row, weight, .. }, partners): &mut Counted,
-        numbers: Range<u64>,
-        (changes, out): (&mut Changes, &mut Out<'_, Joined>),
-    ) {
-        let (others, weight, era) = (&mut self.sides[1 - side].rows, *weight, self.era);
-        for number in numbers {
-            let other = others.get(key, number).expect("it is numbered");
-            let both = pair(self.widths, side, Some(row), Some(&other.row));
-            let was_paired = other.partners > 0;
-            drop(other);
-            let tracks_pairs = self.has_expiring_set && side == 1;
-            if tracks_pairs && was_paired == (weight > 0) {
-                continue;
-            }
-            match self.condition.get(era).holds(&both) {
-                Ok(true) => changes.push(Change { row: both, weight, era }),
-                Err(reason) if weight > 0 => {
-                    out.emit(Either::Right(Rejected::new(reason, &both)));
-                    continue;
-                }
-                _ => continue,
-            }
-            *partners += 1;
-            if self.is_outer[1 - side] || tracks_pairs {
-                let mut other = others.get_mut(key, number).expect("it is numbered");
-                if other.count_partner(weight) && self.is_outer[1 - side] {
-                    let row = pair(self.widths, side, None, Some(&other.row));
-                    changes.push(Change { row, weight: -weight, era });
-                }
-            }
-        }
-    }
-
-    /// Makes a change to its own side, once it has met all rows of the other.
-    fn finish(&mut self, (key, side): (&GroupKey, usize), counted: Counted, changes: &mut Changes) {
-        let (Change { row, weight, .. }, mut partners) = counted;
-        // A null equals nothing, so such a row is not kept. An inner side has none.
-        let is_kept = !(self.is_outer[side] && key.has_null());
-        if is_kept && weight < 0 {
-            let met = std::mem::replace(&mut partners, self.sides[side].retract(key, &row));
-            if self.has_expiring_set && side == 0 && met < partners {
-                let expired = PackedRow::new(&[Value::Boolean(true)]);
-                let row = pair(self.widths, side, Some(&row), Some(&expired));
-                changes.push(Change { row, weight, era: self.era });
-            }
-        }
-        if self.is_outer[side] && partners == 0 {
-            let row = pair(self.widths, side, Some(&row), None);
-            changes.push(Change { row, weight, era: self.era });
-        }
-        if is_kept && weight > 0 {
-            self.sides[side].add(key, Kept { row, partners });
-        }
-    }
 }
 
 /// An event that is handled in steps. In each, all of its changes meet some of the other side's rows, so an
@@ -219,7 +118,9 @@ struct Joining {
     has_growing_set: bool,
     /// Each row comes with its side.
     expiry: RowExpiry<GroupKey, (usize, PackedRow)>,
-    /// It has at most one, since events come straight from a shuffle, and its lane takes none meanwhile.
+    notices: ExpiryNotices,
+    /// It has at most one event, since those come straight from a shuffle, and its lane takes none meanwhile. Rows that
+    /// have expired may come before that.
     unfinished: Unfinished<Pairing>,
     converting: Option<Unfinished<KeyConversion>>,
     conversion: Conversion,
@@ -232,10 +133,44 @@ fn emit(changes: Changes, out: &mut Out<'_, Joined>) {
 }
 
 impl Joining {
-    fn forget(&mut self, key: &GroupKey, expired: Vec<((usize, PackedRow), usize)>) {
+    fn forget(
+        &mut self,
+        key: &GroupKey,
+        expired: Vec<((usize, PackedRow), usize)>,
+        out: &mut Out<'_, Joined>,
+    ) {
         for ((side, row), count) in expired {
-            (0..count).for_each(|_| _ = self.pairer.sides[side].retract(key, &row));
+            // A left row can still retract its pair with a set.
+            if !self.notices.are_given() || side == 1 && self.pairer.has_expiring_set {
+                (0..count).for_each(|_| _ = self.pairer.sides[side].retract(key, &row));
+                continue;
+            }
+            for done in (0..count).step_by(MAX_PAIRS_AT_ONCE as usize) {
+                let copies = (count - done).min(MAX_PAIRS_AT_ONCE as usize);
+                let changes = vec![Change::new(row.clone(), EXPIRED); copies];
+                self.take(key, side, Update::Changes(changes), out);
+            }
         }
+    }
+
+    /// Pairs an update with the other side's rows, at once or in steps.
+    #[inline]
+    fn take(&mut self, key: &GroupKey, side: usize, update: Update, out: &mut Out<'_, Joined>) {
+        let rest = self.pairer.sides[1 - side].rows.numbers(key);
+        let others = rest.end - rest.start;
+        if self.unfinished.must_take(others > 1 && others * update.count() > MAX_PAIRS_AT_ONCE) {
+            let mut input = Vec::new();
+            update.for_each(|change| input.push((change, 0)));
+            return self.unfinished.push(Pairing { key: key.clone(), side, input, rest }, out);
+        }
+        let mut changes = Changes::new();
+        update.for_each(|change| {
+            let mut counted = (change, 0);
+            self.pairer.meet((key, side), &mut counted, rest.clone(), (&mut changes, out));
+            self.pairer.finish((key, side), counted, &mut changes);
+        });
+        self.conversion.forget_unless(key, || self.pairer.has_rows(key));
+        emit(changes, out);
     }
 
     /// What is left of an update without the retractions of rows that have expired, and without right rows that
@@ -281,33 +216,19 @@ impl Process for Joining {
             Either::Right(changes) => (1, changes),
         };
         let expired = self.expiry.expire(key, reached(out));
-        self.forget(key, expired);
+        self.forget(key, expired, out);
         let Some(update) = self.admit(key, side, update, out.time()) else { return };
         self.pairer.era = match self.converting.is_some() && key.has_null() {
             true if self.retracts[side] => era_told_by(key, self.keys),
             true => Era::Current,
             false => self.conversion.era(key, || self.pairer.has_rows(key)),
         };
-        let rest = self.pairer.sides[1 - side].rows.numbers(key);
-        let others = rest.end - rest.start;
-        if self.unfinished.must_take(others > 1 && others * update.count() > MAX_PAIRS_AT_ONCE) {
-            let mut input = Vec::new();
-            update.for_each(|change| input.push((change, 0)));
-            return self.unfinished.push(Pairing { key: key.clone(), side, input, rest }, out);
-        }
-        let mut changes = Changes::new();
-        update.for_each(|change| {
-            let mut counted = (change, 0);
-            self.pairer.meet((key, side), &mut counted, rest.clone(), (&mut changes, out));
-            self.pairer.finish((key, side), counted, &mut changes);
-        });
-        self.conversion.forget_unless(key, || self.pairer.has_rows(key));
-        emit(changes, out);
+        self.take(key, side, update, out);
     }
 
     fn on_timer(&mut self, key: &GroupKey, out: &mut Out<'_, Joined>) {
         let expired = self.expiry.expire_at_timer(key, timer_time(out));
-        self.forget(key, expired);
+        self.forget(key, expired, out);
     }
 
     fn has_background_work(&mut self) -> bool {
@@ -339,6 +260,9 @@ impl Process for Joining {
         }
         self.unfinished.go_on(out, |Pairing { key, side, input, rest }, out| {
             self.pairer.era = self.conversion.era(key, || true);
+            // Rows may have expired since it was added. Each that goes frees its side's first number.
+            let kept = self.pairer.sides[1 - *side].rows.numbers(key);
+            *rest = if kept.is_empty() { kept } else { rest.start.max(kept.start)..rest.end };
             let (mut changes, mut bytes) = (Changes::new(), 0);
             while bytes < STEP_BYTES
                 && let Some(number) = rest.next()

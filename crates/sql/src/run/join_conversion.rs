@@ -5,7 +5,8 @@ use tagline_stream::{Either, Out, Stream};
 
 use super::conversion::{Era, Switch};
 use super::flow::{Change, Changes};
-use super::join::{Joined, Pairer, STEP_BYTES, bytes_of, pair};
+use super::join::STEP_BYTES;
+use super::pairer::{Joined, Pairer, bytes_of, pair};
 use super::rejects::Rejected;
 use crate::value::{GroupKey, PackedRow, Value};
 

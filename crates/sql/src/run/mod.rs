@@ -28,6 +28,7 @@ mod large_sum;
 mod last_logged;
 mod lookup_key;
 mod over;
+mod pairer;
 mod pending;
 mod places;
 mod positions;
@@ -51,7 +52,7 @@ pub(crate) use scan::{BATCH_PARAM, END_HEADER};
 
 use self::calculation::Calculation;
 use self::conversion::{ByEra, Switch};
-use self::expiry::Ttl;
+use self::expiry::{ExpiryNotices, Ttl};
 use self::flow::{ChangeMode, Flow};
 use self::identity::Choices;
 use self::input::{Input, KeySplitter};
@@ -138,10 +139,19 @@ fn define(job: &mut Job, can_end: bool) -> Option<(Rc<Plan>, Input, Ttl)> {
     let roots = Rc::new(roots);
     let scans = Scans::new(job, (&plan, ttl), roots.each_ref(), &switch, can_end, reads_schemas);
     let eras = correction.is_some_and(|it| it.rewrites_upserts);
-    let needs = Needs { is_on_time: false, eras, positions: false, copies: 1 };
+    let notices = !can_end && !plan.sink.primary_key.is_empty() && plan.upsert_key().is_none();
+    let needs = Needs { is_on_time: false, eras, positions: false, copies: 1, notices };
+    let format = job.cluster_format();
     let is_of_fourth_version = plan.is_of_fourth_version;
-    let mut builder =
-        Builder { scans, rejects, switch, ttl, is_of_fourth_version, choices: Choices::default() };
+    let mut builder = Builder {
+        scans,
+        rejects,
+        switch,
+        ttl,
+        format,
+        is_of_fourth_version,
+        choices: Choices::default(),
+    };
     let result = builder.input(roots.each_ref(), needs, plan.upsert_key());
     let plan = Rc::new(plan);
     let key_encoding = binary::Formats::of(job).keys;
@@ -172,6 +182,8 @@ struct Needs {
     positions: bool,
     /// How many copies of each of them windows make before the next operator with state.
     copies: usize,
+    /// They go to a sink that keeps all rows of a key, and so must hear of [those that expire early](ExpiryNotices).
+    notices: bool,
 }
 
 struct Builder {
@@ -179,6 +191,7 @@ struct Builder {
     rejects: Rejects,
     switch: Switch,
     ttl: Ttl,
+    format: tagline_stream::ClusterFormat,
     is_of_fourth_version: bool,
     choices: Choices,
 }
@@ -237,11 +250,14 @@ impl Builder {
             eras: converts && passes(at),
             positions,
             copies,
+            notices: needs.notices && node.is_stateless(),
         };
+        let takes_retractions = node.inputs.iter().any(Node::is_updating);
+        let notices =
+            ExpiryNotices((needs.notices && takes_retractions).then(|| self.format.clone()));
         let is_fourth = self.is_of_fourth_version;
         let mut input = |at: usize| self.input(nodes.map(|it| &it.inputs[at]), needs_of(at), None);
         let Node { keys, width, .. } = *node;
-        let takes_retractions = node.inputs.iter().any(Node::is_updating);
         let mode = ChangeMode { takes_retractions, gives_upserts: upsert.is_some(), ttl };
         let changes = match node.operator.clone() {
             Operator::Scan(table) => {
@@ -309,7 +325,8 @@ impl Builder {
                 });
                 self.rejects.divert(join::run(
                     sides,
-                    (node, &join, ttl),
+                    (node, &join),
+                    (ttl, notices),
                     (condition, switch),
                     &self.scans.next_name(),
                 ))
@@ -330,7 +347,7 @@ impl Builder {
             }
             Operator::TopN(top) => top_n::run(
                 input(0).keyed(splitter),
-                mode,
+                (mode, notices),
                 (top, node),
                 switch,
                 &self.scans.next_name(),

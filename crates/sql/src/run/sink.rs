@@ -12,7 +12,7 @@ use super::binary::{self, Formats};
 use super::calculation::Calculation;
 use super::conversion::Era;
 use super::expiry::{KeyExpiry, RowExpiry, Ttl, reached, timer_time};
-use super::flow::{Change, Changes, Flow};
+use super::flow::{Change, Changes, EXPIRED, Flow};
 use super::hidden_rows::HiddenRows;
 use super::input::{Input, by_key};
 use super::last_logged;
@@ -362,9 +362,14 @@ impl Process for Newest {
         let (now, count) = (out.time(), changes.len());
         let expired = self.expiry.expire(key, reached(out));
         self.forget(key, expired);
-        changes.retain(|it| self.expiry.admit(key, || it.row.clone(), it.weight, now));
-        let (may_be_forgotten, newest) = (changes.len() < count, self.apply(key, changes));
-        self.shown.write((key.clone(), newest), may_be_forgotten, out);
+        let is_notice = changes.iter().all(|it| it.weight == EXPIRED);
+        changes.retain(|it| self.expiry.admit(key, || it.row.clone(), it.weight.signum(), now));
+        let may_be_forgotten = changes.len() < count;
+        match self.apply(key, changes) {
+            // The stream keeps an expired key's last row.
+            None if is_notice => self.shown.set(key, None),
+            newest => self.shown.write((key.clone(), newest), may_be_forgotten, out),
+        }
     }
 
     fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {

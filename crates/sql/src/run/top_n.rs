@@ -7,8 +7,8 @@ use std::iter::{repeat, repeat_n};
 use tagline_stream::{Keyed, Out, Process, SortedLists, Stream, Table, Time, Timers};
 
 use super::conversion::{Conversion, Era, Switch};
-use super::expiry::{KeyExpiry, RowExpiry, reached, timer_time};
-use super::flow::{Change, ChangeMode, Changes};
+use super::expiry::{ExpiryNotices, KeyExpiry, RowExpiry, reached, timer_time};
+use super::flow::{Change, ChangeMode, Changes, EXPIRED};
 use super::given_rows::GivenRows;
 use super::input::{KeyedUpdate, Update};
 use super::pending::Pending;
@@ -18,7 +18,7 @@ use crate::value::{GroupKey, PackedRow, Value};
 
 pub(super) fn run(
     input: Keyed<GroupKey, KeyedUpdate>,
-    mode: ChangeMode,
+    (mode, notices): (ChangeMode, ExpiryNotices),
     (top, node): (TopN, &Node),
     switch: Option<Switch>,
     name: &str,
@@ -51,6 +51,7 @@ pub(super) fn run(
             expiry: KeyExpiry::new(state, name, mode.ttl.filter(|_| !mode.takes_retractions)),
             row_expiry: RowExpiry::new(state, name, row_ttl),
             given: GivenRows::new(state, name, rules.top.limit, row_ttl),
+            notices,
             pending: Pending::new(),
             conversion: Conversion::new(state, name, switch, mode.gives_upserts),
             rules,
@@ -218,16 +219,33 @@ struct Ranking {
     expiry: KeyExpiry<GroupKey>,
     row_expiry: RowExpiry<GroupKey, PackedRow>,
     given: Option<GivenRows>,
+    notices: ExpiryNotices,
     /// The time of each changed key's last event, and the first rows that the key had before.
     pending: Pending<GroupKey, (Time, Vec<PackedRow>)>,
     conversion: Conversion,
 }
 
 impl Ranking {
-    fn forget(&mut self, key: &GroupKey, has_expired: bool, expired_rows: Vec<(PackedRow, usize)>) {
+    fn forget(
+        &mut self,
+        key: &GroupKey,
+        has_expired: bool,
+        expired_rows: Vec<(PackedRow, usize)>,
+        out: &mut Out<'_, Changes>,
+    ) {
         while has_expired && self.rows.pop(key).is_some() {}
         let Some(given) = self.given.as_mut().filter(|_| !expired_rows.is_empty()) else { return };
         let before = given.take(key, &mut self.rows);
+        if self.notices.are_given() {
+            let expired = BTreeSet::from_iter(expired_rows.iter().map(|it| &it.0));
+            let places = before.iter().enumerate().filter_map(|(at, it)| Some((at, it.as_ref()?)));
+            let gone = places.filter(|it| expired.contains(it.1));
+            let changes =
+                Changes::from_iter(gone.map(|(at, it)| self.rules.change(it, at, EXPIRED)));
+            if !changes.is_empty() {
+                out.emit(changes);
+            }
+        }
         for row in expired_rows.into_iter().flat_map(|(row, count)| repeat_n(row, count)) {
             Change::new(row, -1)
                 .apply(&mut self.rows, key, |one, other| self.rules.compare_all(one, other));
@@ -245,8 +263,9 @@ impl Process for Ranking {
         let now = out.time();
         let (has_expired, expired_rows) =
             (self.expiry.expires(key, reached(out)), self.row_expiry.expire(key, reached(out)));
-        self.forget(key, has_expired, expired_rows);
-        let Self { rules, rows, closings, expiry, row_expiry, given, pending, conversion } = self;
+        self.forget(key, has_expired, expired_rows, out);
+        let Self { rules, rows, closings, expiry, row_expiry, given, pending, conversion, .. } =
+            self;
         rules.era = conversion.era(key, || !rows.first(key, 1).is_empty());
         let (limit, precedes) =
             (rules.top.limit, |old: &PackedRow, new: &PackedRow| rules.precedes(old, new));
@@ -332,7 +351,7 @@ impl Process for Ranking {
             let now = timer_time(out);
             let (has_expired, rows) =
                 (self.expiry.expires_at_timer(key, now), self.row_expiry.expire_at_timer(key, now));
-            return self.forget(key, has_expired, rows);
+            return self.forget(key, has_expired, rows, out);
         }
         let rows = self.rows.first(key, self.rules.top.limit);
         rows.iter().for_each(|_| _ = self.rows.pop(key));

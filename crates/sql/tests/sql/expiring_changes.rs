@@ -242,6 +242,29 @@ fn a_query_that_is_accepted_has_each_row_right_as_soon_as_all_have_come_again() 
 }
 
 #[test]
+fn a_row_that_is_deleted_after_it_has_come_again_leaves_no_earlier_version() {
+    for mut trial in seeds().chain(1_000..1_100).filter_map(Trial::listing) {
+        for _ in 0..3 {
+            trial.pass(3, 50, 0);
+            trial.pass(20, 10, 30);
+            trial.pass(TTL_SECONDS / 2, 0, 100);
+            let (shown, all) = (trial.expected(), std::mem::take(&mut trial.tables[0]));
+            trial.pass(1, 0, 0);
+            all.keys().for_each(|&id| trial.send(0, id));
+            trial.pass(3, 0, 0);
+            let rows = contents(trial.job.drained().take_records("listed"));
+            let is_left = |id| rows.iter().any(|it| it.starts_with(&format!(r#"{{"id":{id},"#)));
+            assert!(
+                !shown.keys().any(is_left),
+                "{rows:?} at {} s in {}",
+                trial.second,
+                trial.label
+            );
+        }
+    }
+}
+
+#[test]
 fn an_old_jobs_sum_may_keep_rows_that_have_expired_but_never_lacks_one_that_has_not() {
     for mut trial in seeds().map(Trial::new) {
         // A row that has expired and comes again can be there twice, and push another out of a later top-N.

@@ -396,24 +396,75 @@ fn a_shorter_time_frees_the_state_that_was_written_under_the_longer_one() {
     }
 }
 
-/// The sink still has the pair that the join has forgotten, and takes it for another row of that key.
-#[test]
-#[should_panic(expected = "a deleted row is shown")]
-fn known_issue_a_joined_row_that_has_expired_and_come_again_is_deleted_for_good() {
-    let mut job = job(&format!(
-        "{TABLES} INSERT INTO upserted SELECT keyed.k, keyed.v FROM keyed JOIN u ON keyed.k = u.k"
-    ));
-    for second in 0..90 {
+/// What the result has after these records, of which the last is a deletion in `keyed`.
+fn after_deletion(
+    mut job: Rehearsal,
+    records: &[Record],
+    (deleted_at, key): (i64, &str),
+) -> Vec<String> {
+    for second in 0..deleted_at + 10 {
         pass_log_time(&mut job, 1000 * second);
-        match second {
-            0 => send(&mut job, 0, (0, "keyed", 1, 100)),
-            50 => send(&mut job, 0, (50_000, "u", 1, 0)),
-            70 => send(&mut job, 0, (70_000, "keyed", 1, 90)),
-            80 => job.send_batch("keyed", 0, [(Some(&b"1"[..]), None)]),
-            _ => {}
+        for &(_, stream, k, v) in records.iter().filter(|it| it.0 == second) {
+            send(&mut job, 0, (1000 * second, stream, k, v));
+        }
+        if second == deleted_at {
+            job.send_batch("keyed", 0, [(Some(key.as_bytes()), None)]);
+        }
+        job.run();
+    }
+    contents(job.take_records("o"))
+}
+
+const JOINED: &str = "SELECT keyed.k, keyed.v FROM keyed JOIN u ON keyed.k = u.k";
+
+#[test]
+fn a_joined_row_that_has_expired_and_come_again_is_deleted_for_good() {
+    let outer = "SELECT keyed.k, keyed.v FROM keyed LEFT JOIN u ON keyed.k = u.k";
+    let among = "SELECT k, v FROM keyed WHERE k IN (SELECT k FROM u)";
+    for query in [JOINED, outer, among] {
+        // With so many partners, a row expires in steps.
+        for (partners, again) in [(1, 90), (1, 100), (50, 90)] {
+            let partners = (0..partners).map(|v| (50, "u", 1, v));
+            let records =
+                Vec::from_iter(partners.chain([(0, "keyed", 1, 100), (70, "keyed", 1, again)]));
+            let job = job(&format!("{TABLES} INSERT INTO upserted {query}"));
+            assert_eq!(after_deletion(job, &records, (80, "1")), [""; 0], "{query}");
         }
     }
-    assert_eq!(contents(job.take_records("o")), [""; 0], "a deleted row is shown");
+}
+
+#[test]
+fn both_sides_of_a_busy_key_can_expire_at_once() {
+    let query = "SELECT keyed.k, u.v FROM keyed JOIN u ON keyed.v = u.k";
+    let both = (0..40).flat_map(|it| [(0, "keyed", it, 7), (0, "u", 7, it)]);
+    let later = [(30, "u", 7, 99), (70, "keyed", 1, 7)];
+    let job = job(&format!("{TABLES} INSERT INTO upserted {query}"));
+    let rows = after_deletion(job, &Vec::from_iter(both.chain(later)), (80, "1"));
+    assert_eq!(rows.len(), 39);
+    assert!(
+        rows.iter().all(|it| it.ends_with(r#""v":99}"#) && !it.contains(r#""k":1,"#)),
+        "{rows:?}"
+    );
+}
+
+#[test]
+fn a_row_that_has_moved_up_expired_and_come_again_is_deleted_for_good() {
+    let query =
+        "SELECT k, v FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY v) r FROM keyed) WHERE r <= 2";
+    let first = [(0, "keyed", 1, 30), (0, "keyed", 2, 10), (0, "keyed", 3, 20)];
+    let records = [&first[..], &[(50, "keyed", 2, 99), (70, "keyed", 1, 40)]].concat();
+    let rows =
+        after_deletion(job(&format!("{TABLES} INSERT INTO upserted {query}")), &records, (80, "1"));
+    assert!(rows.iter().all(|it| !it.contains(r#""k":1,"#)), "{rows:?}");
+}
+
+/// A worker of that format would take a notice of expiry for a retraction.
+#[test]
+fn in_format_22_a_join_tells_the_sink_of_no_expiry() {
+    let spec = crate::harness::spec(&format!("{TABLES} INSERT INTO upserted {JOINED}"));
+    let job = Rehearsal::in_format(22, &[], SQL, &spec).unwrap();
+    let records = [(0, "keyed", 1, 100), (50, "u", 1, 0), (70, "keyed", 1, 90)];
+    assert_eq!(after_deletion(job, &records, (80, "1")), [r#"{"k":1,"v":100}"#]);
 }
 
 #[test]
