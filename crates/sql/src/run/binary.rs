@@ -50,14 +50,20 @@ pub(super) fn columns(table: &Table) -> Vec<Column> {
 
 /// How a column takes the values that only a schema explains.
 pub(super) fn reading(ty: Type) -> Reading {
+    reading_with(ty, Reading::Text)
+}
+
+/// A text within a `ROW` or a `MAP` keeps what Connect has written, since jobs have stored keys with such parts.
+fn reading_with(ty: Type, text: Reading) -> Reading {
+    let part = |ty| reading_with(ty, Reading::Plain);
     match ty.nested().as_deref() {
-        Some(&Nested::Array(item)) => reading(item),
-        Some(&Nested::Map(_, value)) => Reading::Values(reading(value).into()),
+        Some(&Nested::Array(item)) => reading_with(item, text),
+        Some(&Nested::Map(_, value)) => Reading::Values(part(value).into()),
         Some(Nested::Row(fields)) => {
-            Reading::Fields(fields.iter().map(|(name, ty)| (name.clone(), reading(*ty))).collect())
+            Reading::Fields(fields.iter().map(|(name, ty)| (name.clone(), part(*ty))).collect())
         }
         None if ty.is_number() => Reading::Number,
-        None if ty == Type::Text => Reading::Text,
+        None if ty == Type::Text => text,
         None => Reading::Time,
     }
 }

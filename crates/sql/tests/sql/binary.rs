@@ -219,6 +219,24 @@ fn a_generated_row_gives_the_same_columns_in_every_encoding() {
 }
 
 #[test]
+fn a_text_within_a_row_or_a_map_keeps_what_connect_has_written_as_in_the_last_release() {
+    let columns = "day STRING, r ROW<day STRING, price STRING>, m MAP<STRING, STRING>";
+    let mut job = job(&format!(
+        "CREATE TABLE t ({columns}); CREATE TABLE copy ({columns}); INSERT INTO copy SELECT * FROM t"
+    ));
+    let day =
+        json!({"field": "day", "type": "int32", "name": "org.apache.kafka.connect.data.Date"});
+    let price = json!({"field": "price", "type": "bytes", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}});
+    let fields = json!([day, {"field": "r", "type": "struct", "fields": [day, price]}, {"field": "m", "type": "map", "values": day}]);
+    let payload = json!({"day": 1, "r": {"day": 1, "price": "BOI="}, "m": {"a": 1}});
+    let value =
+        json!({"schema": {"type": "struct", "fields": fields}, "payload": payload}).to_string();
+    job.send_batch("t", 0, [(None, Some(value.as_bytes()))]);
+    let row = r#"{"day":"1970-01-02","r":{"day":"1","price":"BOI="},"m":{"a":"1"}}"#;
+    assert_eq!(contents(job.take_records("copy")), [row]);
+}
+
+#[test]
 fn a_table_without_a_key_asks_for_no_schema_of_a_deletion() {
     let mut job = job(
         "CREATE TABLE t (id INT); CREATE TABLE copy (id INT); INSERT INTO copy SELECT * FROM t",
