@@ -82,6 +82,10 @@ pub struct ReplacedJob {
     pub schema_history: Vec<u8>,
     /// What the new generation keeps of it. Only the job's program looks into this.
     pub carryover: Vec<u8>,
+    /// The [former owner](crate::Stream::former_owner) of each stream that has one, by its space. A new output gets that
+    /// back if the replacement is cancelled.
+    #[serde(with = "FieldSince::<23>")]
+    pub former_owners: BTreeMap<u32, String>,
 }
 
 /// The least watermark among some partitions of each input, by its space.

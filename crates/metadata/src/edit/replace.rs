@@ -63,6 +63,10 @@ impl Catalog {
         if first_space > Tag::MAX_SPACE - plan.spaces {
             return Err(Rejection::Full);
         }
+        let marked = streams
+            .iter()
+            .filter(|_| self.format() >= 23)
+            .filter_map(|it| Some((it.space, self.stream(&it.name)?.former_owner.clone()?)));
         let all = |plan: &Plan| (0..plan.tasks.len() as u32).collect();
         let rescale = Rescale {
             from: Generation { id: old.id, first_space: old.first_space, plan: old.plan.clone() },
@@ -84,6 +88,7 @@ impl Catalog {
                 revision: old.revision,
                 schema_history: old.schema_history.clone(),
                 carryover,
+                former_owners: marked.collect(),
             }),
         };
         let [old, mut new] = generations(old, rescale, first_space, plan);

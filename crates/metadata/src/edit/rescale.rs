@@ -168,12 +168,17 @@ impl Catalog {
         Ok(outputs.chain([Change::JobGone(new.id), old.into()]).collect())
     }
 
-    /// Gives the outputs of one generation to another. Nobody gets those that it does not write.
+    /// Gives the outputs of one generation to another. Nobody gets those that it does not write, and they are again
+    /// marked as they were before a replacement took them.
     fn pass_outputs(&self, from: JobId, to: &Job) -> impl Iterator<Item = Change> + use<> {
         let outputs = self.streams.values().filter(|stream| stream.owner == Some(from));
+        let rescale = self.jobs.get(&from).and_then(|it| it.lineage.rescale.as_ref());
+        let replaced = rescale.and_then(|it| it.replaced.as_ref());
         let passed = outputs.map(|stream| {
             let owner = to.stream_spaces.contains(&stream.space).then_some(to.id);
-            Stream { owner, ..Stream::clone(stream) }.into()
+            let earlier = replaced.and_then(|it| it.former_owners.get(&stream.space));
+            let former_owner = earlier.or(stream.former_owner.as_ref()).cloned();
+            Stream { owner, former_owner, ..Stream::clone(stream) }.into()
         });
         Vec::from_iter(passed).into_iter()
     }
