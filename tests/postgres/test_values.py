@@ -62,6 +62,15 @@ class ValueTest(SinkFixture):
         self.expect([(3600, "01:00:00", rb"\xyz")] * len(times), "(SELECT extract(epoch FROM at), hour::text, raw FROM eastward) t")
         self.assertEqual([it["offset"] for it in self.rejects()], [0])
 
+    def test_an_offset_after_gmt_lies_to_the_east_in_a_time_with_an_offset_and_in_a_range(self) -> None:
+        self.postgres.sql("CREATE TYPE hours AS RANGE (subtype = timetz)")
+        self.prepare("spans", "hour timetz, span tstzrange, spans tstzmultirange, shift hours, note text")
+        self.cluster.run(*self.command())
+        span = '["1970-01-01 09:00 GMT+08:00","1970-01-01 03:00 UTC+0100")'
+        self.send((None, {"hour": "09:00 GMT+08:00", "span": span, "spans": f"{{{span}}}", "shift": '["09:00 GMT+8",)', "note": "GMT+8"}))
+        columns = "hour::text, extract(epoch FROM lower(span)) a, extract(epoch FROM upper(spans)) b, lower(shift)::text, note"
+        self.expect([("09:00:00+08", 3600, 7200, "09:00:00+08", "GMT+8")], f"(SELECT {columns} FROM spans) t")
+
     def test_a_type_without_a_zone_gets_a_time_in_utc_however_its_offset_is_written(self) -> None:
         self.prepare("zoneless", "at timestamp PRIMARY KEY, day date, hour time, ats timestamp[], zone text DEFAULT current_setting('TimeZone')")
         self.cluster.run(*self.command("--key", "at", "--rejects", "zoneless-rejects", url=self.postgres.url("?options=-c%20TimeZone%3DAsia/Tokyo")))

@@ -15,6 +15,7 @@ const FIND_TABLE: &str = "
     ORDER BY c.relname::text = $1 DESC LIMIT 1";
 
 /// It gives nothing if the name is now another table's. A type is followed through all its domains and arrays.
+/// Postgres has `rngmultitypid` only from version 14 on, so that is not named as a column.
 const DESCRIBE: &str = "
     WITH RECURSIVE parts(oid) AS (
         SELECT $1 UNION ALL
@@ -35,7 +36,9 @@ const DESCRIBE: &str = "
             WHERE oid = b.oid AND b.modifier >= 0 AND typcategory IN ('N', 'D', 'T')),
         (SELECT bool_and((SELECT relpersistence = 'p' AND relkind <> 'f' FROM pg_class WHERE oid = parts.oid)) FROM parts),
         row_security_active($1), a.atttypid, b.modifier, (SELECT relhasrules FROM pg_class WHERE oid = $1),
-        format_type(a.atttypid, a.atttypmod)
+        format_type(a.atttypid, a.atttypmod),
+        EXISTS (SELECT FROM pg_range r JOIN pg_type t ON t.oid = rngsubtype
+            WHERE typcategory = 'D' AND b.oid IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid))
     FROM pg_attribute a JOIN types b USING (attnum)
     WHERE a.attrelid = $1 AND to_regclass($2) = $1
     ORDER BY attnum, depth DESC";
@@ -94,6 +97,7 @@ impl Target {
                 name,
                 kind: match kind(row.get(1), row.get(9)) {
                     Kind::Other if is_escaped => Kind::EscapedText,
+                    Kind::Other if row.get(12) => Kind::TimeRange,
                     kind => kind,
                 },
                 is_array: row.get(2),
@@ -126,7 +130,8 @@ fn kind(oid: Oid, modifier: i32) -> Kind {
         Some(Type::TIMESTAMP) => Kind::Timestamp,
         Some(Type::DATE) => Kind::Date,
         Some(Type::TIME) => Kind::Time,
-        Some(Type::INTERVAL | Type::TIMETZ) => Kind::OtherTime,
+        Some(Type::TIMETZ) => Kind::TimeWithOffset,
+        Some(Type::INTERVAL) => Kind::Interval,
         Some(Type::BYTEA) => Kind::Bytes,
         Some(Type::INT2 | Type::INT4 | Type::INT8) => Kind::Integer,
         Some(Type::NUMERIC | Type::FLOAT4 | Type::FLOAT8) => Kind::Number,

@@ -34,8 +34,10 @@ pub enum Kind {
     Timestamp,
     Date,
     Time,
-    /// An interval, or a time of day with an offset.
-    OtherTime,
+    TimeWithOffset,
+    Interval,
+    /// A range or a multirange of dates or times.
+    TimeRange,
     Bytes,
     Integer,
     /// Any other number.
@@ -81,12 +83,17 @@ impl Kind {
             Self::Json => Reading::Plain,
             Self::Integer | Self::Number => Reading::Number,
             Self::Bytes => Reading::Bytes,
-            Self::Timestamptz | Self::Timestamp | Self::Date | Self::Time | Self::OtherTime => {
-                Reading::Time
-            }
-            Self::Varchar(_) | Self::Truncating(_) | Self::EscapedText | Self::Other => {
-                Reading::Text
-            }
+            Self::Timestamptz
+            | Self::Timestamp
+            | Self::Date
+            | Self::Time
+            | Self::TimeWithOffset
+            | Self::Interval => Reading::Time,
+            Self::Varchar(_)
+            | Self::Truncating(_)
+            | Self::EscapedText
+            | Self::TimeRange
+            | Self::Other => Reading::Text,
         }
     }
 }

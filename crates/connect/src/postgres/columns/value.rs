@@ -60,7 +60,7 @@ pub fn text<'a>(column: &Column, text: Cow<'a, str>) -> Result<Cow<'a, str>, Str
         Kind::Timestamptz if column.rules > Rules::Format20 && lacks_offset(&text) => {
             Ok(format!("{text} UTC").into())
         }
-        Kind::Timestamptz | Kind::Timestamp | Kind::Date | Kind::Time if column.rules == Rules::Present => {
+        Kind::Timestamptz | Kind::Timestamp | Kind::Date | Kind::Time | Kind::TimeWithOffset | Kind::TimeRange if column.rules == Rules::Present => {
             time_text::respell(column, text)
         }
         Kind::Integer => Ok(plain_integer(&text).map_or(text, Cow::Owned)),

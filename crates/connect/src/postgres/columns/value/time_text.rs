@@ -1,7 +1,7 @@
 //! The spellings of a time that Postgres would read wrongly, or not at all.
 //!
 //! It takes `GMT+8` for a zone of POSIX, which lies eight hours to the west, and `GMT+0100` for a hundred hours.
-//! Java, JavaScript and SQL mean the east. Its `time` takes a date too, but not with ISO 8601's `T`.
+//! Java, JavaScript and SQL mean the east. Its `time` and `timetz` take a date too, but not with ISO 8601's `T`.
 
 use std::borrow::Cow;
 
@@ -18,7 +18,7 @@ pub fn respell<'a>(column: &Column, mut text: Cow<'a, str>) -> Result<Cow<'a, st
         }
         text.to_mut().replace_range(start..end, " ");
     }
-    if column.kind == Kind::Time
+    if matches!(column.kind, Kind::Time | Kind::TimeWithOffset)
         && let [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b't', ..] = text.as_bytes()
     {
         text.to_mut().replace_range(10..11, " ");
