@@ -164,6 +164,24 @@ class ChangeTest(SinkFixture):
         self.postgres.sql("TRUNCATE orphan")
         self.expect([(1,)])
 
+    def test_a_sink_that_is_created_anew_is_refused_a_table_that_has_kept_its_rows_and_lost_all_its_offsets(self) -> None:
+        self.prepare("waif", "n int")
+        self.postgres.sql("INSERT INTO waif VALUES (0)")
+        # A sink that was never created has filled nothing.
+        self.assert_refused(self.command("--key", "none"), "has no column")
+        self.cluster.run(*self.command())
+        self.send((None, {"n": 1}))
+        self.expect([(0,), (1,)])
+        self.cluster.run("sink", "remove", "waif")
+        self.cluster.run(*self.command())
+        self.cluster.run("job", "remove", "waif", "--yes")
+        self.postgres.sql("; ".join(f"DELETE FROM tagline_sink_{it} WHERE target = 'waif'::regclass" for it in ("progress", "rejected")))
+        self.assert_refused(self.command(), "offsets are gone")
+        self.expect([(0,), (1,)])
+        self.postgres.sql("TRUNCATE waif")
+        self.cluster.run(*self.command())
+        self.expect([(1,)])
+
     def test_no_statement_outlives_its_transaction_since_a_pooler_may_change_the_session(self) -> None:
         self.postgres.sql("""CREATE FUNCTION older() RETURNS bigint LANGUAGE sql
                              AS 'SELECT count(*) FROM pg_prepared_statements WHERE prepare_time < now()'""")

@@ -4,16 +4,18 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
-use tagline_log::{ClusterId, format};
+use tagline_log::{ClusterId, FieldSince, format};
 use tagline_metadata::{
-    Access, Catalog, CodeVersion, ConnectorSecret, Job, Plan, Priority, Rejection, Release,
-    StreamUse, TaskPlan,
+    Access, Catalog, CodeVersion, ConnectorSecret, Edit, Job, Limit, Plan, Priority, Rejection,
+    Release, StreamUse, TaskPlan,
 };
 
 use crate::Address;
 
 /// One transaction may have to move the cursor of each.
 const MAX_PARTITIONS_OF_TASK: u32 = 1000;
+/// The first format in which a stream records the tables that removed sinks have filled.
+const FILLED_TABLES_FORMAT: u32 = 23;
 
 /// What a sink does. It has no password.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +40,9 @@ pub(crate) struct SinkLayout {
     pub spec: SinkSpec,
     /// Tells the stream from any other of its name, in this cluster or another. A restore keeps it.
     pub stream_id: String,
+    /// Whether a removed sink has appended the stream to a table of this name.
+    #[serde(with = "FieldSince::<23>")]
+    pub has_predecessor: bool,
 }
 
 impl SinkLayout {
@@ -131,16 +136,30 @@ impl SinkSpec {
         let params = params.map(|(name, value)| (name.into(), value.clone())).into();
         let stream_id =
             format!("{}@{}/{}", self.stream, catalog.first_cluster(cluster), stream.space);
+        let has_predecessor =
+            self.key.is_empty() && stream.filled_tables.contains(self.bare_table());
         Ok(Plan {
             name: name.into(),
             release: Release { code: code(), params, ..Release::default() },
             tasks: (0..tasks).map(task).collect(),
             streams,
             spaces: 1,
-            layout: format::encode(&SinkLayout { spec: self.clone(), stream_id }),
+            layout: format::encode(&SinkLayout { spec: self.clone(), stream_id, has_predecessor }),
             connector,
             ..Plan::default()
         })
+    }
+
+    /// The edit that goes before its removal, if a later sink could otherwise append its records a second time.
+    pub fn note_of_removal(&self, catalog: &Catalog) -> Option<Edit> {
+        let note = Limit::FilledTable(self.bare_table().into());
+        (self.key.is_empty() && catalog.format() >= FILLED_TABLES_FORMAT)
+            .then(|| Edit::LimitStream(self.stream.clone(), vec![note]))
+    }
+
+    /// A table keeps only this when it is restored elsewhere.
+    fn bare_table(&self) -> &str {
+        self.table.rsplit_once('.').map_or(&self.table, |it| it.1)
     }
 
     fn check_others(&self, name: &str, catalog: &Catalog) -> anyhow::Result<()> {

@@ -262,6 +262,7 @@ mod tests {
             former_owner: None,
             is_size_asked_for: false,
             bare_type: None,
+            filled_tables: Default::default(),
         };
         let (clicks, mut catalog) = (stream.tag(0).unwrap(), Catalog::default());
         let [survivors, _] = stream.survivor_tags(0, ShardId(1));

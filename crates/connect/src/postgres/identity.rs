@@ -83,12 +83,12 @@ impl ProgressTable {
             && session.execute(&known, &[&target.oid, stream]).await? == 0)
     }
 
-    /// For a sink that knows from its changelog that it has copied records to a table of this name.
+    /// For a sink that knows that it, or a removed one, has copied records to a table of this name.
     pub async fn check_has_offsets(&self, session: &Session) -> Result<(), Stop> {
         match self.has_unexplained_rows(session).await? {
             false => Ok(()),
             true => Err(Stop::Failed(format!(
-                "the sink has copied records, but the table's offsets are gone, and it is not empty. Restore its \
+                "a sink has copied records to a table of this name, but the table's offsets are gone, and it is not empty. Restore its \
                  rows of {NAME} and {REJECTED}, or truncate it. If it has none of this stream's records, run: {};",
                 self.unrelated_rows_note()
             ))),

@@ -68,12 +68,15 @@ impl PostgresTable {
         layout: &SinkLayout,
         owner: &Owner,
     ) -> Result<Self, Stop> {
-        let SinkLayout { spec, stream_id } = layout;
+        let SinkLayout { spec, stream_id, has_predecessor } = layout;
         let target = Target::find(&session, &spec.table).await?;
         let (partitions, share) =
             (&job.plan.tasks[task as usize].partitions, (task, job.plan.tasks.len()));
         let progress = ProgressTable::open(&session, &target, stream_id, partitions, share).await?;
         progress.check_no_undone_stream(&session, &owner.cluster).await?;
+        if *has_predecessor {
+            progress.check_has_offsets(&session).await?;
+        }
         // The check takes a lock, and would queue behind an `ALTER TABLE` that waits for a frozen task.
         progress.end_predecessors(&session, owner).await?;
         let writer = RowWriter::new(target.name.clone(), Description::default());

@@ -133,6 +133,7 @@ mod tests {
                 former_owner: None,
                 is_size_asked_for: false,
                 bare_type: None,
+                filled_tables: Default::default(),
             };
             catalog.apply(&Change::Stream(stream.into()));
         }

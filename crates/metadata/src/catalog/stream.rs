@@ -1,6 +1,6 @@
 //! Streams: named sets of partitions, which Kafka clients see as topics.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{FieldSince, ShardId, Tag, VariantSince};
@@ -46,6 +46,9 @@ pub struct Stream {
     /// The type of its Protobuf values that do not name their schema.
     #[serde(with = "FieldSince::<22>")]
     pub bare_type: Option<BareType>,
+    /// The names, without their schemas, of the tables to which removed sinks have appended it.
+    #[serde(with = "FieldSince::<23>")]
+    pub filled_tables: BTreeSet<String>,
 }
 
 impl Stream {
@@ -64,6 +67,7 @@ impl Stream {
             has_append_time: false,
             inert_settings: BTreeMap::new(),
             bare_type: None,
+            filled_tables: BTreeSet::new(),
         }
     }
 
@@ -91,6 +95,7 @@ impl Stream {
                 Limit::DirtyPpm(it) => self.cleanup.dirty_ppm = it,
                 Limit::AppendTime(it) => self.has_append_time = it,
                 Limit::BareType(ref it) => self.bare_type.clone_from(it),
+                Limit::FilledTable(ref it) => _ = self.filled_tables.insert(it.clone()),
                 Limit::Inert(ref name, None) => _ = self.inert_settings.remove(name),
                 Limit::Inert(ref name, Some(ref value)) => {
                     self.inert_settings.insert(name.clone(), value.clone());
@@ -171,6 +176,9 @@ pub enum Limit {
     /// For [`Stream::bare_type`].
     #[serde(with = "VariantSince::<22>")]
     BareType(Option<BareType>),
+    /// One more of [`Stream::filled_tables`].
+    #[serde(with = "VariantSince::<23>")]
+    FilledTable(String),
 }
 
 /// When a stream's old records may go: once any limit is passed, and no job still needs them.

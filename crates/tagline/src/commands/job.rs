@@ -116,12 +116,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             if !yes && stdin().is_terminal() {
                 confirm_removal(&admin, &name).await?;
             }
-            let is_sink =
-                admin.catalog().await?.job(&name).is_some_and(|it| it.plan.connector.is_some());
-            admin.edit(Edit::RemoveJob(name.clone())).await?;
-            if is_sink {
-                stopped_jobs::outlast_sink_lease().await;
-            }
+            super::sink::remove(&admin, &name).await?;
             line(format_args!("removed {name}"))?;
         }
     }

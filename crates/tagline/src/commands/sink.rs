@@ -99,10 +99,28 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Show { name, json: true } => output::json(&find(&admin, &name).await?)?,
         Action::Show { name, json: false } => show(&find(&admin, &name).await?)?,
         Action::Remove { name } => {
-            admin.edit(Edit::RemoveJob(find(&admin, &name).await?.name)).await?;
-            tagline_metadata::stopped_jobs::outlast_sink_lease().await;
+            find(&admin, &name).await?;
+            remove(&admin, &name).await?;
             line(format_args!("removed {name}"))?;
         }
+    }
+    Ok(())
+}
+
+/// Removes a job. If that is a sink, its stream remembers the table, and this waits until the sink takes no more records.
+pub(super) async fn remove(admin: &Admin, name: &str) -> anyhow::Result<()> {
+    let catalog = admin.catalog().await?;
+    let sink = catalog.job(name).and_then(|it| SinkSpec::of(it));
+    if let Some(note) = sink.as_ref().and_then(|it| it.note_of_removal(&catalog))
+        && let Err(error) = admin.edit(note).await
+    {
+        eprintln!(
+            "warning: a later sink will not know that this one has filled its table: {error}"
+        );
+    }
+    admin.edit(Edit::RemoveJob(name.into())).await?;
+    if sink.is_some() {
+        tagline_metadata::stopped_jobs::outlast_sink_lease().await;
     }
     Ok(())
 }

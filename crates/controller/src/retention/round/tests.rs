@@ -89,6 +89,7 @@ fn orders(retention: Retention) -> (Vec<TagInfo>, Catalog) {
         former_owner: None,
         is_size_asked_for: false,
         bare_type: None,
+        filled_tables: Default::default(),
     };
     let info = |tag| TagInfo {
         first_lost: None,
