@@ -67,6 +67,10 @@ pub enum SchemaAnswer {
     /// The request has been served. A comparison is to go on from this id, if one is given.
     #[serde(with = "VariantSince::<23>")]
     Done(Option<u32>),
+    /// The registry knows of no id in this range, but a restore may have lost one, for this reason. It counts as a refusal,
+    /// except for a key that [may be a number](Schemas::may_be_number).
+    #[serde(with = "VariantSince::<23>")]
+    Unlikely((RangeInclusive<SchemaId>, String)),
 }
 
 /// A question on its way to the registry. Dropping it tells the asker to try elsewhere.
@@ -141,7 +145,14 @@ impl SchemaClient {
                 Err(_) => None,
             },
             Ok(SchemaAnswer::Absent(ids)) => ids,
-            Err(SchemaLookupError::Refused(why)) if !self.is_lenient && !schemas.is_guess(id) => {
+            Ok(SchemaAnswer::Unlikely((ids, _))) if self.is_lenient => Some(ids),
+            Ok(SchemaAnswer::Unlikely((ids, _))) if schemas.may_be_number(id) => {
+                schemas.take_for_numbers(ids);
+                return Ok(None);
+            }
+            Ok(SchemaAnswer::Unlikely((_, why))) | Err(SchemaLookupError::Refused(why))
+                if !self.is_lenient && !schemas.is_guess(id) =>
+            {
                 return Err(SchemaLookupError::Refused(format!(
                     "a record needs the schema {id}: {why}"
                 )));

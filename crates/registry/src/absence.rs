@@ -10,26 +10,25 @@ use crate::ids::{IdClock, LAST_FOREIGN_ID};
 
 const LOST: &str = "it may have been registered after the backup that was restored. If so, import it under that id";
 
-/// The answer about an id that these contents lack, which are those of the log's end.
-pub fn judge(contents: &Contents, clock: IdClock, id: SchemaId) -> SchemaAnswer {
-    let Some(last_lost) = clock.last_lost() else {
-        return SchemaAnswer::Absent(Some(contents.free_ids_around(id)));
-    };
-    // A registry that has imported some of another's ids may have lost others.
+/// The answer about an id that these contents lack, which are those of the log's end. `can_give_up` says whether the cluster
+/// has [that format](tagline_metadata::GIVING_UP_FORMAT).
+pub fn judge(contents: &Contents, clock: IdClock, id: SchemaId, can_give_up: bool) -> SchemaAnswer {
+    let free = contents.free_ids_around(id);
+    let Some(last_lost) = clock.last_lost() else { return SchemaAnswer::Absent(Some(free)) };
+    let why = || format!("{LOST}. {}", id.how_to_give_up());
+    // A registry that has imported some of another's ids may have lost others. One that has none may have lost its first.
     let has_foreign_ids = contents.schemas.range(..=LAST_FOREIGN_ID).next().is_some();
-    let unused = match id {
-        SchemaId::Id(id) if id > last_lost => {
-            Some(SchemaId::Id(last_lost + 1)..=SchemaId::Id(u32::MAX))
+    let foreign_ids = SchemaId::Id(0)..=SchemaId::Id(LAST_FOREIGN_ID);
+    let unused = match (id, contents.given_up_with(id)) {
+        (SchemaId::Id(id), _) if id > last_lost => {
+            SchemaId::Id(last_lost + 1)..=SchemaId::Id(u32::MAX)
         }
-        SchemaId::Id(..=LAST_FOREIGN_ID) if !has_foreign_ids => {
-            Some(SchemaId::Id(0)..=SchemaId::Id(LAST_FOREIGN_ID))
-        }
-        _ => contents.given_up_with(id),
+        (_, Some(given_up)) => given_up,
+        _ if has_foreign_ids || !foreign_ids.contains(&id) => return SchemaAnswer::Refused(why()),
+        _ if can_give_up => return SchemaAnswer::Unlikely((foreign_ids, why())),
+        _ => foreign_ids,
     };
-    match unused {
-        Some(ids) => SchemaAnswer::Absent(Some(overlap(ids, contents.free_ids_around(id)))),
-        None => SchemaAnswer::Refused(format!("{LOST}. {}", id.how_to_give_up())),
-    }
+    SchemaAnswer::Absent(Some(overlap(unused, free)))
 }
 
 fn overlap(
@@ -50,17 +49,29 @@ mod tests {
         let restored = IdClock { offset_floor: tagline_log::offset_floor(before.now_ms), ..before };
         let (mut contents, lost) =
             (Contents::default(), SchemaId::Id(before.next(0, |_| false).unwrap()));
-        assert!(matches!(judge(&contents, before, lost), SchemaAnswer::Absent(_)));
+        assert!(matches!(judge(&contents, before, lost, true), SchemaAnswer::Absent(_)));
         for id in [lost, SchemaId::Guid([7; 16])] {
-            assert!(matches!(judge(&contents, restored, id), SchemaAnswer::Refused(_)));
+            assert!(matches!(judge(&contents, restored, id, true), SchemaAnswer::Refused(_)));
         }
-        for stray in [9, 2_000_000_000].map(SchemaId::Id) {
-            let SchemaAnswer::Absent(Some(ids)) = judge(&contents, restored, stray) else {
+        for (stray, can_give_up) in [(SchemaId::Id(9), false), (SchemaId::Id(2_000_000_000), true)]
+        {
+            let SchemaAnswer::Absent(Some(ids)) = judge(&contents, restored, stray, can_give_up)
+            else {
                 panic!()
             };
             assert!(ids.contains(&stray) && !ids.contains(&lost));
         }
         contents.apply(Change::GiveUp((lost, lost)));
-        assert_eq!(judge(&contents, restored, lost), SchemaAnswer::Absent(Some(lost..=lost)));
+        assert_eq!(judge(&contents, restored, lost, true), SchemaAnswer::Absent(Some(lost..=lost)));
+    }
+
+    #[test]
+    fn a_restore_may_have_lost_the_first_id_that_was_imported() {
+        let now_ms = 1_800_000_000_000;
+        let restored = IdClock { now_ms, offset_floor: tagline_log::offset_floor(now_ms) };
+        let (mut contents, id) = (Contents::default(), SchemaId::Id(9));
+        assert!(matches!(judge(&contents, restored, id, true), SchemaAnswer::Unlikely(_)));
+        contents.apply(Change::GiveUp((id, id)));
+        assert_eq!(judge(&contents, restored, id, true), SchemaAnswer::Absent(Some(id..=id)));
     }
 }

@@ -109,7 +109,10 @@ impl Desk {
                     Outcome::Doubtful(_) | Outcome::Absent => show(&contents, caller, number),
                 }
             }
-            (SchemaAnswer::Absent(_), None) => absence::judge(&contents, clock, id),
+            (SchemaAnswer::Absent(_), None) => {
+                let can_give_up = self.store.log.check_has(GIVING_UP_FORMAT).is_ok();
+                absence::judge(&contents, clock, id, can_give_up)
+            }
             (answer, _) => answer,
         })
     }

@@ -15,6 +15,9 @@ pub struct Schemas {
     absent: BTreeSet<SchemaId>,
     absent_ranges: Vec<RangeInclusive<SchemaId>>,
     pub(crate) guess: Option<SchemaId>,
+    pub(crate) number: Option<SchemaId>,
+    /// A key of eight bytes that begins with one of these ids is a number.
+    pub(crate) ids_of_numbers: Vec<RangeInclusive<SchemaId>>,
 }
 
 impl Schemas {
@@ -48,6 +51,17 @@ impl Schemas {
         self.guess == Some(id)
     }
 
+    /// Whether this id was last wanted only because a key of eight bytes begins with it. Any number from 2^24 to 2^44 begins
+    /// like a frame with an id up to a million.
+    pub fn may_be_number(&self, id: SchemaId) -> bool {
+        self.number == Some(id)
+    }
+
+    /// Has keys of eight bytes that begin with these ids read as they are. Other records still want such a schema.
+    pub fn take_for_numbers(&mut self, ids: RangeInclusive<SchemaId>) {
+        self.ids_of_numbers.push(ids);
+    }
+
     /// Call this before reading records that may have been logged since the registry answered.
     #[inline]
     pub fn forget_absences(&mut self) {
@@ -55,6 +69,7 @@ impl Schemas {
             self.absent.clear();
         }
         self.absent_ranges.clear();
+        self.ids_of_numbers.clear();
         // At any other time, a reader that looks through its records again could lose what it has just learned.
         if self.known.len() >= MAX_KEPT {
             self.known.clear();

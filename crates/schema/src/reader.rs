@@ -128,8 +128,13 @@ impl RecordReader {
         let decoder = match met.map_or_else(|| schemas.decoder(id), |it| Ok(&it.decoder)) {
             Err(Unread::Bad(_)) if object.is_some() => return Ok(None),
             Err(wish @ Unread::Wants(_)) => {
-                let is_guess = self.header == Framed::KEY_HEADER && is_prefixed && !is_read_as_json;
-                schemas.guess = is_guess.then_some(id);
+                let starts_key = self.header == Framed::KEY_HEADER && is_prefixed;
+                let may_be_number = starts_key && bytes.len() == size_of::<i64>();
+                if may_be_number && schemas.ids_of_numbers.iter().any(|it| it.contains(&id)) {
+                    return Ok(None);
+                }
+                schemas.guess = (starts_key && !is_read_as_json).then_some(id);
+                schemas.number = may_be_number.then_some(id);
                 return Err(wish);
             }
             decoder => decoder?,

@@ -18,14 +18,20 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const LONG_PAUSE: Duration = Duration::from_secs(1);
 const MAX_CAUSE_BYTES: usize = 600;
 
+enum Answer {
+    Found(SchemaTexts),
+    Absent(RangeInclusive<SchemaId>),
+    /// See [`SchemaAnswer::Unlikely`].
+    Unlikely(RangeInclusive<SchemaId>, String),
+}
+
 pub(super) struct SchemaFetch {
     id: SchemaId,
     attempts: usize,
     call: Option<CallId>,
     /// When to ask another node.
     retry_at: Duration,
-    /// The schema, or else the ids that have none.
-    answer: Option<Result<SchemaTexts, RangeInclusive<SchemaId>>>,
+    answer: Option<Answer>,
     /// Why the last node could not tell.
     cause: String,
     /// Whether the task's report is to have that.
@@ -39,8 +45,13 @@ impl SchemaFetch {
     pub fn deliver(fetch: &mut Option<Self>, now: Duration, task: &mut Task) {
         let Some(own) = fetch else { return };
         let learned = match own.answer.take() {
-            Some(Ok(texts)) => task.schemas().learn(own.id, Some(&texts)),
-            Some(Err(absent)) => {
+            Some(Answer::Found(texts)) => {
+                task.schemas().learn(own.id, Some(&texts)).map_err(|it| it.0)
+            }
+            Some(Answer::Unlikely(ids, why)) => {
+                task.schemas().learn_unlikely(ids).then_some(()).ok_or(why)
+            }
+            Some(Answer::Absent(absent)) => {
                 task.schemas().learn_absence(absent);
                 Ok(())
             }
@@ -48,7 +59,7 @@ impl SchemaFetch {
         };
         match learned {
             Ok(()) => *fetch = None,
-            Err(error) => (own.cause, own.retry_at) = (error.0, now + LONG_PAUSE),
+            Err(cause) => (own.cause, own.retry_at) = (cause, now + LONG_PAUSE),
         }
     }
 
@@ -109,13 +120,16 @@ impl SchemaFetch {
         };
         let mut pause = RETRY_PAUSE;
         self.answer = match reply {
-            Some(Reply::Schema(SchemaAnswer::Found(_, texts))) => Some(Ok(texts)),
+            Some(Reply::Schema(SchemaAnswer::Found(_, texts))) => Some(Answer::Found(texts)),
+            Some(Reply::Schema(SchemaAnswer::Unlikely((ids, why)))) => {
+                Some(Answer::Unlikely(ids, why))
+            }
             Some(Reply::Schema(SchemaAnswer::Absent(ids))) => {
-                Some(Err(ids.unwrap_or(self.id..=self.id)))
+                Some(Answer::Absent(ids.unwrap_or(self.id..=self.id)))
             }
             Some(Reply::Schema(SchemaAnswer::Unknown(cause))) => (self.cause = cause, None).1,
             Some(Reply::Schema(SchemaAnswer::Refused(_))) if self.is_guess => {
-                Some(Err(self.id..=self.id))
+                Some(Answer::Absent(self.id..=self.id))
             }
             Some(Reply::Schema(SchemaAnswer::Refused(cause))) => {
                 (self.cause, pause) = (cause, LONG_PAUSE);

@@ -47,6 +47,17 @@ impl TaskSchemas {
         }
     }
 
+    /// The same for the answer that these ids are unlikely. It ends the wait, and says so, only if a key that
+    /// [may be a number](Schemas::may_be_number) wants one.
+    pub fn learn_unlikely(&mut self, ids: RangeInclusive<SchemaId>) -> bool {
+        let ends_wait = self.wanted.is_some_and(|it| self.of_feed().may_be_number(it));
+        if ends_wait {
+            self.of_feed().take_for_numbers(ids);
+            self.wanted = None;
+        }
+        ends_wait
+    }
+
     /// See [`Schemas::is_guess`].
     pub fn is_guess(&mut self, id: SchemaId) -> bool {
         self.of_feed().is_guess(id)

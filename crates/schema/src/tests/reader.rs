@@ -147,3 +147,17 @@ fn a_guid_at_the_start_of_a_key_is_only_a_guess() {
         assert_eq!(schemas.is_guess(id), is_guess);
     }
 }
+
+#[test]
+fn an_id_that_is_taken_for_a_number_in_a_key_is_still_wanted_for_other_records() {
+    let (mut keys, mut values) = (RecordReader::of_keys(None), RecordReader::of_values(None, None));
+    let (mut schemas, number) = (Schemas::default(), (7_i64 << 24).to_be_bytes());
+    assert_eq!(read(&mut keys, &mut schemas, &number), Err(Unread::Wants(ID)));
+    assert!(schemas.may_be_number(ID));
+    schemas.take_for_numbers(SchemaId::Id(1)..=SchemaId::Id(9));
+    assert_eq!(read(&mut keys, &mut schemas, &number), Ok(None));
+    for (reader, bytes) in [(&mut values, &number[..]), (&mut keys, &number[..7])] {
+        assert_eq!(read(reader, &mut schemas, bytes), Err(Unread::Wants(ID)));
+        assert!(!schemas.may_be_number(ID));
+    }
+}
