@@ -10,4 +10,10 @@ Fixed. It was found by the review of older known issues (KI-99), and the case is
 
 **The test** is `test_a_registry_is_followed_only_if_the_clusters_ids_keep_their_meaning` in `tests/schemas/test_readers.py`.
 
-**The cost, and what is left.** A registry that is replaced behind the same URL is not noticed. Nor is an id of the first registry that no reader had met before the change.
+An id of the first registry that no reader had met was still read by the second's schema (KI-117). So a node now also goes through the first registry's list, and compares the schemas that the cluster lacks.
+It does not copy them, or a registry that was named by mistake could never be left. The test is the one after that above.
+
+**The cost.** A change needs `--skip-registry-check` if the first registry is down or has no list, or differs in a schema that no record has.
+
+**What cannot be fixed.** A registry that is replaced behind the same URL is not noticed. A record has only an id, and a producer remembers its ids. So of two records with the id 1 that are logged after the swap, one may be by each registry's schema, with the same bytes.
+No reader can tell them apart, and asking the registry for every record would not help. Comparing the copies now and then could raise an alarm, but only after records were misread. Nothing is compared either when the setting goes through `none`.

@@ -272,6 +272,30 @@ class Following(unittest.TestCase):
         add(ours, 21, "cpc", "floor")
         self.assertIn("the id 21 stands for another schema", follow())
 
+    def test_a_registry_is_followed_only_if_the_last_ones_ids_keep_their_meaning_although_no_reader_has_met_them(self) -> None:
+        old, new, cluster = Cluster(), Cluster(), Cluster()
+        for it in old, new, cluster:
+            self.addCleanup(it.close)
+
+        def add(registry: Cluster, number: int, *fields: str) -> None:
+            api = Api(registry.address)
+            api("PUT", "/mode?force=true", mode="IMPORT")
+            schema = {"type": "record", "name": "Bid", "fields": [{"name": it, "type": "long"} for it in fields]}
+            self.assertEqual(api.register(f"s{number:02}", json.dumps(schema), id=number), number)
+
+        def follow(registry: Cluster, *options: str) -> str:
+            return str(cluster.attempt("settings", "--schema-registry", f"http://{registry.address.split(',')[0]}", *options).stderr)
+
+        for number in range(1, 12):
+            for it in old, new:
+                add(it, number, "cpc", f"floor{number}")
+        self.assertEqual([follow(new), follow(old)], ["", ""])
+        add(old, 12, "cpc", "floor")
+        self.assertIn("the followed registry's schema 12", follow(new))
+        add(new, 12, "floor", "cpc")
+        self.assertIn("the followed registry's schema 12", follow(new))
+        self.assertEqual(follow(new, "--skip-registry-check"), "")
+
 
 class Outage(unittest.TestCase):
     def test_an_outage_of_the_registry_delays_records_and_rejects_none(self) -> None:

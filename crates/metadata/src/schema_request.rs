@@ -37,6 +37,9 @@ pub enum SchemaName {
     /// None. Some of the schemas from this id on are compared with those of a registry that is to be followed.
     #[serde(with = "VariantSince::<23>")]
     Compared((FollowedRegistry, u32)),
+    /// None. The same for schemas that only the followed registry has, from this place in its list on.
+    #[serde(with = "VariantSince::<23>")]
+    ComparedUncopied((FollowedRegistry, u32)),
 }
 
 /// See [`Request::Schema`].
@@ -64,7 +67,7 @@ pub enum SchemaAnswer {
     /// Why an offered schema cannot be registered, or a request is refused. For an id, it is why its records can be neither
     /// read nor rejected: the schema may have been lost, or be on its way.
     Refused(String),
-    /// The request has been served. A comparison is to go on from this id, if one is given.
+    /// The request has been served. A comparison is to go on from this id or place, if one is given.
     #[serde(with = "VariantSince::<23>")]
     Done(Option<u32>),
     /// The registry knows of no id in this range, but a restore may have lost one, for this reason. It counts as a refusal,
@@ -171,10 +174,20 @@ impl SchemaClient {
 
     /// Fails if an id of the cluster's means something else in this registry, or may come to. It needs [`GIVING_UP_FORMAT`].
     pub async fn compare_with(&self, other: &FollowedRegistry) -> Result<(), SchemaLookupError> {
+        self.compare(|from| SchemaName::Compared((other.clone(), from))).await
+    }
+
+    /// The same for the ids of the followed registry that no reader has met.
+    pub async fn compare_uncopied_with(
+        &self,
+        other: &FollowedRegistry,
+    ) -> Result<(), SchemaLookupError> {
+        self.compare(|from| SchemaName::ComparedUncopied((other.clone(), from))).await
+    }
+
+    async fn compare(&self, step: impl Fn(u32) -> SchemaName) -> Result<(), SchemaLookupError> {
         let mut from = 0;
-        while let SchemaAnswer::Done(Some(next)) =
-            self.ask(SchemaName::Compared((other.clone(), from))).await?
-        {
+        while let SchemaAnswer::Done(Some(next)) = self.ask(step(from)).await? {
             from = next;
         }
         Ok(())

@@ -73,6 +73,12 @@ impl Desk {
             SchemaName::Compared((other, from)) => {
                 Follower::new(other.clone())?.compare(&self.store, *from).await
             }
+            SchemaName::ComparedUncopied((other, from)) => match self.follower().await? {
+                Some(old) => {
+                    Follower::new(other.clone())?.compare_uncopied(&self.store, &old, *from).await
+                }
+                None => Ok(SchemaAnswer::Done(None)),
+            },
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use percent_encoding::percent_decode_str;
 use tagline_metadata::{
     Admin, ConnectorSecret, Edit, FollowedRegistry, GIVING_UP_FORMAT, Rejection, SchemaClient,
@@ -22,7 +22,7 @@ pub struct RegistryArgs {
     /// The certificates to trust for it, as PEM [default: those of each node's system]
     #[arg(long, value_name = "FILE", requires = "schema_registry")]
     schema_registry_ca: Option<PathBuf>,
-    /// Go ahead although this machine cannot reach it
+    /// Go ahead although this machine cannot reach it, and do not compare it with ids of the present one that no reader has met
     #[arg(long, requires = "schema_registry")]
     skip_registry_check: bool,
     /// Reject the records of a schema that is lost or unusable, instead of waiting for it. Give an id, ids as FIRST-LAST,
@@ -52,7 +52,9 @@ impl RegistryArgs {
             if !self.skip_registry_check {
                 upstream.check().await.context("nothing was changed; if only the nodes can reach it, add --skip-registry-check")?;
             }
-            check_ids(admin, &settings).await.context("nothing was changed")?;
+            check_ids(admin, &settings, !self.skip_registry_check)
+                .await
+                .context("nothing was changed")?;
             followed = Some(settings);
         }
         Ok(Some(admin.edit(Edit::FollowRegistry(followed)).await?))
@@ -60,12 +62,23 @@ impl RegistryArgs {
 }
 
 /// A record is read by the schema that the cluster has under its id, whichever registry has given its producer that id.
-async fn check_ids(admin: &Admin, new: &FollowedRegistry) -> anyhow::Result<()> {
+async fn check_ids(
+    admin: &Admin,
+    new: &FollowedRegistry,
+    checks_uncopied: bool,
+) -> anyhow::Result<()> {
     let catalog = admin.confirmed_catalog().await?;
     match &catalog.followed_registry {
         Some(old) if new.urls.iter().all(|it| old.urls.contains(it)) => Ok(()),
         _ if catalog.format() >= GIVING_UP_FORMAT => {
-            Ok(SchemaClient::new(admin.clone()).compare_with(new).await?)
+            let client = SchemaClient::new(admin.clone());
+            client.compare_with(new).await?;
+            if checks_uncopied {
+                client.compare_uncopied_with(new).await.map_err(|why| {
+                    anyhow!("{why}. If readers have met all ids that are in use, add --skip-registry-check")
+                })?;
+            }
+            Ok(())
         }
         Some(_) => Err(Rejection::NeedsFormat(GIVING_UP_FORMAT).into()),
         None => Ok(()),
