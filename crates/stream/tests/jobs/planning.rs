@@ -306,6 +306,38 @@ fn a_cancelled_rescale_keeps_the_standbys_that_were_set_meanwhile() {
     assert_eq!((plan.tasks.len(), plan.standbys), (2, 1));
 }
 
+#[test]
+fn a_cancelled_replacement_leaves_a_new_output_marked_with_a_removed_jobs_results() {
+    const COPY: Definition = Definition::new("copy", |job| {
+        let to = job.param("to", String::new());
+        job.read(Source::<u32>::json("a")).write(Sink::json(&to));
+    });
+    let to = |stream: &str| JobSpec {
+        params: [("to".into(), stream.into())].into(),
+        ..spec(Some(1), None)
+    };
+    let start = |stream, catalog: &Catalog| Edit::StartJob {
+        plan: COPY.plan(&to(stream), catalog).unwrap(),
+        input_retention: None,
+        keeps_standbys: false,
+        reprocess: false,
+    };
+    let mut catalog = cluster(1, &[]);
+    catalog.apply(&Change::Format(tagline_log::format::FORMAT));
+    for (stream, end) in [("old", Edit::RemoveJob as fn(_) -> _), ("new", Edit::StopJob)] {
+        let start = start(stream, &catalog);
+        edit(&mut catalog, start);
+        edit(&mut catalog, end("copy".into()));
+    }
+    let spec = tagline_stream::ReplacementSpec { job: to("old"), reprocesses: true };
+    let job = catalog.job("copy").unwrap();
+    let replacement =
+        tagline_stream::Replacement::plan(job, &COPY, &spec, &[COPY], &catalog).unwrap();
+    edit(&mut catalog, replacement.edit);
+    edit(&mut catalog, Edit::CancelRescale("copy".into()));
+    assert!(catalog.check_no_old_results(["old"].into_iter()).is_err());
+}
+
 fn mixed(job: &mut Job) {
     let is_relaxed = job.param("relaxed", false);
     job.adjustable("relaxed");
