@@ -11,3 +11,6 @@ Fixed. It was found by the tester of data formats and connectors, and the case i
 **The test** is `a_protobuf_id_stands_for_one_numbering_of_messages_in_either_form` in `crates/registry/src/tests.rs`.
 
 **The cost, and what is left.** The first fix renumbered stored texts too, and a tester showed that an upgrade then read Python's stored charges as refunds. The bytes cannot tell which was meant, so each schema now records its numbering, and one that was stored before format 23 keeps the compiler's. Java's records under such an id are still misread. A Rust job may not write a message that has two numberings.
+
+**Why the old ids cannot be cured (KI-143).** Take a message with a map, and then the messages `Sale` and `Refund`. The index 1 is Python's `Sale` and Java's `Refund`. Release 0.6.0 gave both clients one id, and two messages with like fields give the same bytes. So the same record needs two readings, and nothing that is stored names its client.
+Giving the same text a new id after the upgrade would help only later records of Java's producers that restart. It would also become the subject's latest version, under which a Python producer with `use.latest.version` would begin to be misread. So that step is left to the operator.

@@ -161,3 +161,13 @@ fn an_id_that_is_taken_for_a_number_in_a_key_is_still_wanted_for_other_records()
         assert!(!schemas.may_be_number(ID));
     }
 }
+
+#[test]
+#[should_panic(expected = "its first byte is lost")]
+fn known_issue_a_key_of_bytes_loses_a_first_byte_that_equals_its_length() {
+    let (mut reader, mut schemas) = (RecordReader::of_keys(None), Schemas::default());
+    schemas.learn(ID, Some(&SchemaTexts::new(Format::Avro, r#""bytes""#))).unwrap();
+    let read = reader.key_as_json(&mut schemas, b"\0\0\0\0\x07\x02\x05", Headers::default());
+    let json = read.unwrap().unwrap();
+    assert!(Unframed::new(&json).json() == br#""AgU=""#, "its first byte is lost");
+}
