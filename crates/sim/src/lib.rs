@@ -39,8 +39,8 @@ pub use clients::recorder::{Outline, RecordingClient};
 pub use final_check::audit;
 pub use history::{CallId, Fate, History, InstanceId, ReadId, RecordId, SharedHistory};
 pub use jobs::{
-    Backup, Deployment, Hung, LargeCluster, Needs, PacketCost, PacketCostReport, Setup, Starved,
-    WorkerId, WorkerProcess,
+    Backup, Churn, Deployment, Hung, LargeCluster, Needs, NoisyHosts, PacketCost, PacketCostReport,
+    Setup, Starved, WorkerId, WorkerProcess,
 };
 pub use operator::Operator;
 pub use planted_bugs::Bug;

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use clap::{Parser, ValueEnum};
 use tagline_controller::default_shards;
-use tagline_sim::{Bug, Coverage, LargeCluster, PacketCost, SeededRun, Subject, Verbosity};
+use tagline_sim::{
+    Bug, Coverage, LargeCluster, NoisyHosts, PacketCost, SeededRun, Subject, Verbosity,
+};
 
 /// Runs Tagline's cores under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -56,6 +58,9 @@ struct Args {
     /// With --machines: cut the power of one rack of eight as the measuring begins.
     #[arg(long)]
     lose_rack: bool,
+    /// Instead, run the job for so many seconds on twelve machines whose hosts are busy, and count what changes hands.
+    #[arg(long, value_name = "SECONDS")]
+    noisy_hosts: Option<u64>,
 }
 
 fn main() -> ExitCode {
@@ -65,6 +70,8 @@ fn main() -> ExitCode {
         return count_crowds(&args.crowd, first);
     } else if !args.machines.is_empty() {
         return count_packets(&args, first);
+    } else if let Some(seconds) = args.noisy_hosts {
+        return count_churn(NoisyHosts { length: Duration::from_secs(seconds), seed: first });
     }
     let threads = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     println!("running {} seeds from {first}", args.count);
@@ -113,6 +120,15 @@ fn count_crowds(sizes: &[u32], seed: u64) -> ExitCode {
         }
     }
     ExitCode::SUCCESS
+}
+
+fn count_churn(hosts: NoisyHosts) -> ExitCode {
+    let outcome = hosts.run();
+    match &outcome {
+        Ok(churn) => println!("seed {}: {churn:?}", hosts.seed),
+        Err(breach) => println!("seed {} FAILED {breach}", hosts.seed),
+    }
+    if outcome.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
 fn count_packets(args: &Args, seed: u64) -> ExitCode {

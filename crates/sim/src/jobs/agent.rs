@@ -7,7 +7,7 @@ use std::time::Duration;
 use tagline_controller::{Asker, Controller};
 use tagline_log::protocol::{self as log, RequestId, Response};
 use tagline_log::{
-    CallId, Command, Event, NodeId, ReadKey, ReadSpec, Record, Session, ShardId, Topology,
+    CallId, Command, Event, NodeId, ReadKey, ReadSpec, Record, Session, ShardId, Symptom, Topology,
     WriterId, WriterKey, WriterSpec,
 };
 use tagline_metadata::protocol::{NodeHeartbeat, Reply, Request, decode, encode};
@@ -24,6 +24,7 @@ pub(super) struct Agent {
     id: NodeId,
     /// How its beats describe the node.
     pub node: Node,
+    pub symptom: Option<Symptom>,
     session: Session,
     catalog: Catalog,
     read: ReadKey,
@@ -75,6 +76,7 @@ impl Agent {
         Self {
             id,
             node: Node::at(""),
+            symptom: None,
             read: session.read(ReadSpec::new([CATALOG_TAG])),
             session,
             catalog,
@@ -107,7 +109,7 @@ impl Agent {
             node: self.node.clone(),
             topology_version,
             voters: Vec::new(),
-            symptom: None,
+            symptom: self.symptom,
             led: Vec::new(),
         };
         self.session.ask(self.controller_node, encode(&Request::Node(beat)));

@@ -20,6 +20,8 @@ mod job;
 mod large_cluster;
 pub(crate) mod live_backup;
 pub(crate) mod lookups;
+mod machines;
+mod noisy_hosts;
 mod packet_cost;
 pub(crate) mod positions;
 mod producer;
@@ -51,6 +53,7 @@ use producer::Producer;
 
 pub use backup::Backup;
 pub use large_cluster::{Hung, LargeCluster, Needs, Starved};
+pub use noisy_hosts::{Churn, NoisyHosts};
 pub use packet_cost::{PacketCost, PacketCostReport};
 pub(crate) use trial::play;
 pub use worker::WorkerProcess;

@@ -5,19 +5,14 @@
 //! impressions are left out, so a real leader has more packets from producers. Only packets take
 //! CPU time, so the latencies are a floor.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 use rand::RngExt;
-use tagline_controller::{InitialNode, genesis};
-use tagline_log::NodeId;
-use tagline_metadata::{Edit, Phase};
 
-use super::agent::Agent;
-use super::{Deployment, WorkerId, WorkerProcess};
+use super::{Deployment, machines};
 use crate::final_check::expect;
-use crate::{Breach, ClientId, Packets, Stop, World, ms};
+use crate::{Breach, Packets, Stop, World, ms};
 
 const RACKS: u32 = 8;
 /// It is not the controller's, which stays on node 1 here.
@@ -29,13 +24,9 @@ const EVENTS_PER_CLICK: f64 = 50.0;
 /// leader. So many, sent in turn, make 1,600 a second: those of eight producers with a 5 ms linger.
 const PARTITIONS_PER_TASK: u32 = 16;
 const STEP: Duration = Duration::from_micros(625);
-const ONE_WAY: Duration = ms(1);
 const RUN_IN: Duration = ms(500);
 /// Event time runs so much slower than the clock, which makes a window a minute long.
 const SLOWDOWN: u32 = 240;
-
-/// What one machine runs.
-type Processes = (NodeId, ClientId<Agent>, WorkerId);
 
 /// One run under steady load.
 #[derive(Clone, Copy, Debug)]
@@ -68,7 +59,8 @@ pub struct PacketCostReport {
 impl PacketCost {
     /// Makes the run. Fails if any output is wrong, or the job stalls.
     pub fn run(self) -> Result<PacketCostReport, Breach> {
-        let (mut world, deployment, processes) = self.start()?;
+        let (mut world, deployment, processes) =
+            machines::start(self.machines, RACKS, self.shards, PARTITIONS_PER_TASK, self.seed)?;
         world.charge_for_packets(self.packet_time);
         let mut load = Load::new(self, &mut world, &deployment);
         load.run(&mut world, &deployment, RUN_IN);
@@ -104,52 +96,6 @@ impl PacketCost {
             .finish(&mut world)
             .pop()
             .map_or(Ok(PacketCostReport { machines, latencies }), Err)
-    }
-
-    fn start(self) -> Result<(World, Deployment, Vec<Processes>), Breach> {
-        let founder = |id| InitialNode {
-            id: NodeId(id),
-            address: format!("machine-{id}:1"),
-            rack: (id % RACKS).to_string(),
-        };
-        let founders = Vec::from_iter((1..=self.machines).map(founder));
-        let topology = genesis(&founders, self.shards, 3).expect("the shape is possible");
-        let mut world = World::with_topology(topology, self.seed);
-        world.weather.latency = ONE_WAY;
-        let (mut agents, mut workers) = (BTreeMap::new(), Vec::new());
-        for InitialNode { id, address, rack } in founders {
-            let agent = world.embed(id, |topology, seed| Agent::new(topology, seed, id));
-            let node = &mut world.client(agent).node;
-            (node.host, node.address, node.rack) = (address.clone(), address.clone(), rack);
-            let worker = WorkerProcess::attended(&mut world, &address);
-            world.colocate(agent, id);
-            world.colocate(worker, id);
-            agents.insert(id, agent);
-            workers.push(worker);
-        }
-        let controller = agents[&NodeId(1)];
-        let deployment = Deployment::at_default_size(&mut world, PARTITIONS_PER_TASK);
-        world.client(deployment.producer).retention_period = ms(60_000);
-        expect(&mut world, "the controller to learn of every machine", |world| {
-            let catalog = world.client(controller).catalog();
-            catalog.workers.len() == workers.len()
-                && catalog.nodes.values().all(|node| !node.host.is_empty())
-        })?;
-        world.run_for(ms(500));
-        let (now, plan) = (world.now(), deployment.job.plan.clone());
-        let start =
-            Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: false };
-        world.client(controller).edit(now, &start);
-        expect(&mut world, "every task to run", |world| {
-            let running = |&worker: &_| {
-                let reports: &WorkerProcess = world.client(worker);
-                reports.reports.values().filter(|it| it.phase == Phase::Running).count()
-            };
-            workers.iter().map(running).sum::<usize>() == deployment.job.plan.tasks.len()
-        })?;
-        world.run_for(ms(300));
-        let processes = agents.into_iter().zip(workers).map(|((id, agent), it)| (id, agent, it));
-        Ok((world, deployment, processes.collect()))
     }
 }
 

@@ -25,6 +25,7 @@ mod lasting_faults;
 mod majorities;
 mod membership_changes;
 mod moves;
+mod noisy_hosts;
 mod one_way_cuts;
 mod order_after_failover;
 mod overload;
