@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tagline_log::protocol::{NodeQuery, Reply};
-use tagline_log::{NodeId, Role, ShardId};
+use tagline_log::{NodeId, Role, ShardId, Symptom};
 use tokio::time::{sleep, timeout};
 
-use crate::status::Status;
+use crate::status::{ShardStatus, Status};
 use crate::{Admin, Phase};
 
 const POLL: Duration = Duration::from_millis(20);
@@ -102,12 +102,13 @@ fn unrest(status: &Status) -> Vec<String> {
     reasons.retain(|reason| !reason.starts_with(crate::status::drains::SUBJECT));
     // Restarts are the cure for this one.
     reasons.retain(|reason| !reason.starts_with(crate::status::certificates::SUBJECT));
-    // A node at a distant site avoids leading for good.
-    let mut far_nodes = Vec::new();
+    // A slow or distant node may avoid leading for good, and its replicas count as long as they keep up. But if
+    // clients cannot reach a restarted node, going on could put every node out of their reach.
+    let mut avoided = Vec::new();
     for node in &status.nodes {
-        if let Some(symptom @ tagline_log::Symptom::SlowLinks(_)) = node.symptom {
+        if let Some(symptom) = node.symptom.filter(|&it| it != Symptom::UnreachableByClients) {
             reasons.retain(|reason| *reason != crate::status::symptom_warning(node.id, symptom));
-            far_nodes.push(node.id);
+            avoided.push(NodeId(node.id));
         }
     }
     reasons.extend(status.controller.is_none().then(|| "there is no controller".into()));
@@ -123,8 +124,7 @@ fn unrest(status: &Status) -> Vec<String> {
             reasons.push(format!("node {node} is not in sync in shard {}", shard.id));
         } else if shard.replicas.len() != shard.wanted.len() {
             reasons.push(format!("shard {} is moving", shard.id));
-        } else if shard.leader != shard.wanted.iter().copied().find(|it| !far_nodes.contains(&it.0))
-        {
+        } else if !is_led_as_preferred(shard, &avoided) {
             reasons.push(format!("shard {} is not yet led by its preferred node", shard.id));
         }
     }
@@ -137,4 +137,10 @@ fn unrest(status: &Status) -> Vec<String> {
     }
     reasons.extend(status.is_placing.then(|| "tasks or replicas are still being placed".into()));
     reasons
+}
+
+/// If all of a shard's nodes are avoided, any of them may lead.
+fn is_led_as_preferred(shard: &ShardStatus, avoided: &[NodeId]) -> bool {
+    let preferred = shard.wanted.iter().find(|node| !avoided.contains(node));
+    shard.leader.is_some_and(|leader| preferred.is_none_or(|&it| it == leader))
 }

@@ -54,7 +54,7 @@ fn a_node_that_has_recovered_makes_way_for_a_peer_that_is_worse_now_but_stays_on
     let well = HealthReport::default();
     let fitness_beside = |peer: HealthReport| {
         let mut health = Health::default();
-        health.conclude(0, Some(Symptom::SlowDisk), Penalty::Brief);
+        health.conclude(0, Some(Symptom::SlowDisk));
         (1..=10).for_each(|period| health.end_period(period * PERIOD_TICKS, &[well, peer]));
         health.vitals.fitness
     };
@@ -68,7 +68,7 @@ fn one_lost_lead_costs_nothing_and_each_further_one_more_until_a_long_calm() {
     let mut health = Health::default();
     let mut penalty_at = |tick| {
         (0..3).for_each(|_shard| health.note_lost_lead(tick));
-        health.penalty_until_tick - tick
+        health.probation.until_tick - tick
     };
     let ticks = [100, 300, 1000, 2000, 4000, 8000, 15_000];
     assert_eq!(ticks.map(&mut penalty_at), [0, 400, 800, 1600, 3200, 3200, 0]);
@@ -120,7 +120,7 @@ fn a_leader_that_fills_its_small_machine_is_sick_only_if_its_syncs_are_very_slow
 }
 
 #[test]
-fn slow_syncs_are_put_down_to_the_host_if_it_withholds_more_than_others_and_then_cost_more_time() {
+fn slow_syncs_are_put_down_to_the_host_if_it_withholds_more_than_others() {
     let verdict = |withheld_cpu_percent| {
         let (mut health, peer) = (
             Health::default(),
@@ -133,8 +133,50 @@ fn slow_syncs_are_put_down_to_the_host_if_it_withholds_more_than_others_and_then
             health.sync_time.observe(start + Duration::from_millis(20), written, written);
             health.end_period(period * PERIOD_TICKS, &[peer; 8]);
         }
-        (health.symptom, health.penalty_until_tick - 10 * PERIOD_TICKS)
+        (health.symptom, health.sick_until_tick - 10 * PERIOD_TICKS)
     };
-    assert_eq!(verdict(40), (Some(Symptom::SlowDisk), 400));
+    assert_eq!(verdict(40), (Some(Symptom::SlowDisk), 1000));
     assert_eq!(verdict(70), (Some(Symptom::StarvedOfCpu), 1000));
+}
+
+/// After how many periods of syncs that take so long the node is sick, if one of eight peers has just had a slow spell.
+fn periods_until_sick(sync_ms: u64, withheld_cpu_percent: u16, sick_peers: usize) -> Option<u64> {
+    let (mut health, mut peers) = (Health::default(), [HealthReport::default(); 8]);
+    health.end_period(0, &[HealthReport { sync_ms: 60, ..peers[0] }]);
+    health.vitals.withheld_cpu_percent = withheld_cpu_percent;
+    peers[..sick_peers].iter_mut().for_each(|peer| peer.fitness = Fitness::Sick);
+    (1..=100).find(|&period| {
+        let (start, written) = (Duration::from_secs(period), WriteSeq::MAX);
+        health.sync_time.observe(start, written, WriteSeq::default());
+        health.sync_time.observe(start + Duration::from_millis(sync_ms), written, written);
+        health.end_period(period * PERIOD_TICKS, &peers);
+        health.is_sick()
+    })
+}
+
+#[test]
+fn where_others_have_slow_spells_too_one_must_stand_out_or_last_and_only_a_quarter_go_for_lasting()
+{
+    assert_eq!(periods_until_sick(400, 0, 0), Some(6));
+    assert_eq!(periods_until_sick(30, 0, 0), Some(50));
+    assert_eq!(periods_until_sick(30, 20, 0), Some(21));
+    assert_eq!([periods_until_sick(30, 20, 2), periods_until_sick(400, 0, 2)], [None, Some(6)]);
+}
+
+#[test]
+fn every_symptom_costs_the_same_absence_which_grows_with_relapses_until_a_calm() {
+    for symptom in [Symptom::SlowDisk, Symptom::StarvedOfCpu, Symptom::LossyLinks] {
+        let (mut health, mut tick) = (Health::default(), 0);
+        let absences = [0, 100, 100, CALM_TICKS].map(|well_ticks| {
+            health.conclude(tick + well_ticks, Some(symptom));
+            let began = tick + well_ticks;
+            let mut is_well_at = |&it: &u64| {
+                health.conclude(it, None);
+                !health.is_sick()
+            };
+            tick = (began..).find(&mut is_well_at).unwrap();
+            tick - began
+        });
+        assert_eq!(absences, [1000, 3000, 9000, 1000]);
+    }
 }

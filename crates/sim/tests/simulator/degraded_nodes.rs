@@ -52,7 +52,7 @@ impl Ward {
     fn work_until_it_leads(&mut self, does: bool) -> Duration {
         let began = self.stage.now();
         while self.stage.leader(SHARDS[0]).map(|leader| leader == SICK) != Some(does) {
-            assert!(self.stage.now() < began + ms(40_000), "the lead never moved");
+            assert!(self.stage.now() < began + ms(100_000), "the lead never moved");
             self.work_for(ms(10));
         }
         self.stage.now() - began
@@ -101,7 +101,9 @@ fn a_node_with_slow_syncs_loses_its_lead_for_as_long_as_they_last_and_longer_eac
             ward.stage.slow_disk(SICK, Duration::ZERO);
             ward.work_until_it_leads(true)
         });
-        assert!(absences[0] > ms(3500) && absences[2] > absences[0] + ms(3500), "{absences:?}");
+        for (absence, due) in absences.into_iter().zip([10_000, 30_000, 90_000]) {
+            assert!((ms(due)..ms(due + 3000)).contains(&absence), "{absences:?}");
+        }
         ward.stage.finish();
     }
 }
