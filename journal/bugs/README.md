@@ -163,6 +163,9 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Two UNNESTs of one record took gigabytes](two-unnests-of-one-record-take-gigabytes.md)
 - [A union of local times and instants filled the wrong windows](union-of-local-times-and-instants-fills-wrong-windows.md)
 - [A time to live of zero meant one millisecond](zero-turns-expiry-on-in-an-upgrade.md)
+- [A parameter in minutes was read as months](minutes-are-read-as-months.md)
+- [A deleted row of an expiring join returned](deleted-row-of-an-expiring-join-returns.md)
+- [An upgrade split a group whose key had a text from within a ROW](upgrade-splits-a-group-by-a-nested-text.md)
 
 ## Upgrading, rescaling and replacing jobs
 
@@ -212,6 +215,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Reprocessing inherited the old job's sense of time](reprocessing-takes-old-pauses-for-idleness.md)
 - [A rollback forgot archived events](rollback-forgets-archived-events.md)
 - [An upgrade changed what an old job's pattern matches](upgrade-changes-a-running-jobs-pattern.md)
+- [A replacement repeats a table's rejects, and takes waiting rows too early](replacement-repeats-rejects-and-hurries-waiting-rows.md) *(open)*
 
 ## Workers, state and lookups
 
