@@ -54,6 +54,8 @@ pub(crate) struct Context {
     pub replay_allowance_bytes: i64,
     /// How many shards the node led at the last tick.
     pub led_shards: usize,
+    /// A bug that only the simulator [plants](crate::Node::plant_hasty_apply).
+    pub applies_uncommitted: bool,
     pub paused_ages: PausedAges,
     pub catch_up_throttle: CatchUpThrottle,
     pub sync_gathering: SyncGathering,

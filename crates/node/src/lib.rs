@@ -148,6 +148,7 @@ impl Node {
             shuns_lead_until: 0,
             replay_allowance_bytes: 0,
             led_shards: 0,
+            applies_uncommitted: false,
             catch_up_throttle: Default::default(),
             sync_gathering: Default::default(),
             unflushed_entry_bytes: 0,
@@ -285,6 +286,17 @@ impl Node {
         self.replicas.values_mut().for_each(Replica::note_first_incarnation);
     }
 
+    /// Has its leaders apply one entry more than has committed. The simulator plants this as a bug too.
+    #[doc(hidden)]
+    pub fn plant_hasty_apply(&mut self) {
+        self.context.applies_uncommitted = true;
+    }
+
+    /// Whether a shard that it leads has applied entries that only the followers are sure to have.
+    pub fn is_ahead_of_disk(&self) -> bool {
+        self.replicas.values().any(Replica::is_ahead_of_disk)
+    }
+
     /// Tells the node the time. Call it before handing in anything else that has just happened.
     pub fn set_time(&mut self, now: Now) {
         self.context.set_time(now);
@@ -365,14 +377,12 @@ impl Node {
     /// Does the next most urgent part: it applies what has committed in the shards that it leads, for which
     /// clients are waiting. False if there was nothing.
     pub fn apply_as_leader(&mut self) -> bool {
-        let due = self
-            .replicas
-            .values_mut()
-            .filter(|it| it.has_committed() && it.leading_term().is_some());
         let mut has_applied = false;
-        for replica in due {
-            replica.flush(&mut self.context);
-            has_applied = true;
+        for replica in self.replicas.values_mut() {
+            if replica.has_clients_to_answer(&self.context) {
+                replica.flush(&mut self.context);
+                has_applied = true;
+            }
         }
         self.start_jobs();
         has_applied

@@ -14,7 +14,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tagline_log::{DiskId, NodeId, ShardId};
 use tagline_node::StartError;
-use tagline_store::{DiskSnapshot, FileName, OpenError};
+use tagline_store::{DiskSnapshot, FileName, IoClass, OpenError};
 
 use crate::final_check::expect;
 use crate::operator::Harm;
@@ -30,7 +30,7 @@ const SICKNESS_TIME: Duration = ms(1000);
 type Fault = fn(&mut Nemesis, &mut World, NodeId);
 
 /// Each fault, with its usual weight. It is given a victim, which is often a leader.
-const FAULTS: [(Fault, u32); 26] = [
+const FAULTS: [(Fault, u32); 27] = [
     (Nemesis::crash, 8),
     (Nemesis::crash_all, 1),
     (Nemesis::pause, 4),
@@ -41,6 +41,7 @@ const FAULTS: [(Fault, u32); 26] = [
     (Nemesis::jump_monotonic_clock, 2),
     (Nemesis::slow_disk, 3),
     (Nemesis::slow_syncs, 2),
+    (Nemesis::stall_log, 5),
     (Nemesis::lose_packets, 2),
     (Nemesis::fill_disk, 2),
     (Nemesis::fail_sync, 2),
@@ -405,6 +406,22 @@ impl Nemesis {
         world.mark(node, "fault: slow syncs", format_args!("{delay:?}"));
         world.slow_disk(node, delay);
         self.reliefs.push((self.end_time(world) + SICKNESS_TIME, Relief::SpeedUp(node)));
+    }
+
+    /// Its manifests and tables are still written, so they can overtake its logs. A leader answers what its
+    /// followers have synced meanwhile, and often loses its power before it has synced that itself.
+    fn stall_log(&mut self, world: &mut World, node: NodeId) {
+        let choices = [&[IoClass::Log][..], &[IoClass::Values], &[IoClass::Log, IoClass::Values]];
+        let classes = *choices.choose(&mut world.rng).expect("there are choices");
+        let time = world.up_to(ms(400));
+        world.mark(node, "fault: stalled log", format_args!("{classes:?} for {time:?}"));
+        world.stall_disk(node, classes, time);
+        let cut: Fault = match world.rng.random_range(0..8) {
+            0..3 => return,
+            3 => Self::crash_all,
+            _ => |_, world, node| world.stop(node, Stop::PowerCut),
+        };
+        self.sequels.push((world.now() + world.up_to(time), cut, node));
     }
 
     fn lose_packets(&mut self, world: &mut World, node: NodeId) {

@@ -25,6 +25,8 @@ pub enum Bug {
     VolatileCache,
     /// A restarted node takes part at once, whatever its disk has forgotten.
     TrustsAnyDisk,
+    /// A leader applies one entry more than has committed.
+    AppliesUncommitted,
     /// Whichever process spoke last under a node's id is taken for that node.
     BelievesAnyCaller,
     /// A publish is stored and then reported as refused.
@@ -113,6 +115,10 @@ impl BugInjector {
 
     pub fn trusts_any_disk(&self) -> bool {
         self.bug == Some(Bug::TrustsAnyDisk)
+    }
+
+    pub fn applies_uncommitted(&self) -> bool {
+        self.bug == Some(Bug::AppliesUncommitted)
     }
 
     /// What the node is given in place of a client's request.

@@ -257,9 +257,19 @@ fn play(world: &mut World, history: &SharedHistory, is_deleting: bool) -> Result
     })?;
     history.borrow_mut().good_clock_lead = Some(world.good_clock_lead);
     audit(world, history)?;
+    check_that_sound_files_passed(world.coverage())?;
     expect(world, "every reader to reach the end", |world| {
         clients.iter().all(|&client| has_read_all(world.client(client), &history.borrow()))
     })
+}
+
+/// Peers mend whatever a store takes for damage, such as a page that it has yet to write, so no client would notice.
+fn check_that_sound_files_passed(coverage: &Coverage) -> Result<(), Breach> {
+    if coverage.count("a file is damaged") > 0 && coverage.count("bit flipped") == 0 {
+        let story = "a file was taken for damaged, although no bit was flipped".into();
+        return Err(Breach { promise: Promise::Invariants, story });
+    }
+    Ok(())
 }
 
 /// Whether every bounded read has ended, and every other has all that there is.

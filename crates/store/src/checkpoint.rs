@@ -157,10 +157,11 @@ impl Store {
         by_bytes.max((now.items - then.items) / config.cut_slices.max(1))
     }
 
-    /// How far the stream may be written, if it has to wait for a cut.
+    /// How far the stream may be written, if it has to wait for a cut. It never waits for a save that waits for it.
     pub(super) fn stream_limit(&self) -> Option<WriteSeq> {
         let is_behind = |saved| self.cuts_since(saved) >= MAX_CUTS_BEHIND;
-        let cutting = self.cuts.cutting.as_ref()?;
+        let cutting =
+            self.cuts.cutting.as_ref().filter(|_| self.maintenance.waiting_save.is_none())?;
         self.cuts.saved_progress.is_some_and(is_behind).then_some(cutting.mark)
     }
 

@@ -16,12 +16,13 @@ use super::disk::BallastedDisk;
 use super::file_reuse::FilePool;
 use super::io_job::{IoFailure, Outcome, Work};
 use super::maintenance::Maintenance;
-use super::page::Pages;
+use super::page::{Pages, Place};
 use super::quarantine::LossState;
 use super::reads::Reads;
 use super::recovery::{self, Opened};
 use super::shard_meta::{Gap, Shards};
 use super::table_set::TableSet;
+use super::unsynced_entries::UnsyncedEntries;
 use super::value_log::Logs;
 use super::wal_frame::Head;
 use super::{
@@ -59,6 +60,7 @@ pub struct Store {
     pub(super) pages: Pages,
     pub(super) shards: Shards,
     pub(super) logs: Logs,
+    pub(super) unsynced_entries: UnsyncedEntries,
     pub(super) table_set: TableSet,
     pub(super) folder: FilePool,
     pub(super) reads: Reads,
@@ -106,6 +108,7 @@ impl Store {
             cuts: Checkpointer::new(&manifest, weaker_copy),
             maintenance: Maintenance::new(manifest.last_table),
             logs: Logs::new(&pages, config.segment_bytes, next, next_values),
+            unsynced_entries: UnsyncedEntries::default(),
             table_set: TableSet::found(manifest.tables),
             folder: FilePool::new(files, manifest.extents, free_bytes),
             reads: Reads::default(),
@@ -130,10 +133,11 @@ impl Store {
         Ok((store, recovered))
     }
 
-    pub(super) fn write(&mut self, head: Head, data: Bytes) {
+    pub(super) fn write(&mut self, head: Head, data: Bytes) -> Place {
         let place = self.logs.wal.push(&head, data.clone(), || self.shards.standings());
         self.shards.apply(head, &data, place);
         self.cuts.note_change();
+        place
     }
 
     /// Adds consecutive entries to a shard's log, in place of any at or after the first's index.
@@ -142,7 +146,9 @@ impl Store {
     /// If that would leave a hole in the log, or replace an entry that a checkpoint covers.
     pub fn append(&mut self, shard: ShardId, entries: Vec<Entry>) {
         for Entry { term, index, kind, data } in entries {
-            self.write(Head::Entry { shard, end: LogEnd { term, index }, kind }, data);
+            let head = Head::Entry { shard, end: LogEnd { term, index }, kind };
+            let place = self.write(head, data.clone());
+            self.unsynced_entries.push(self.written(), shard, place, data);
         }
     }
 
@@ -150,9 +156,10 @@ impl Store {
     /// same age as those of other entries with this `key`, so it is stored with those alone.
     pub fn append_to_value_log(&mut self, shard: ShardId, entry: Entry, key: u32) {
         let Entry { term, index, kind, data } = entry;
-        let (end, place) = (LogEnd { term, index }, self.logs.push_value(self.now, key, data));
-        let (address, len) = (place.address(), place.len);
+        let place = self.logs.push_value(self.now, key, data.clone());
+        let (end, address, len) = (LogEnd { term, index }, place.address(), place.len);
         self.write(Head::Pointer { shard, end, kind, address, len }, Bytes::new());
+        self.unsynced_entries.push(self.written(), shard, place, data);
     }
 
     /// Records a shard's term and vote.
@@ -408,6 +415,7 @@ impl Store {
             _ if self.has_failed => {}
             Outcome::Written(batch, Ok(())) => {
                 self.logs.handle_synced(self.now, *batch, &mut self.folder);
+                self.unsynced_entries.forget_through(self.logs.synced);
                 self.reads.wake(self.logs.synced);
             }
             Outcome::Written(batch, Err(IoFailure::NoRoom(_))) => {

@@ -51,6 +51,7 @@ mod table;
 mod table_compaction;
 mod table_set;
 mod unreadable;
+mod unsynced_entries;
 mod value_log;
 mod wal;
 mod wal_frame;

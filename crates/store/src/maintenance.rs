@@ -31,6 +31,8 @@ const SPACE_LOG_PAUSE: Duration = Duration::from_secs(5);
 pub(super) struct Maintenance {
     pub last_table: u32,
     is_busy: bool,
+    /// A manifest that is ready, and what must be synced before it is saved. No other chore runs meanwhile.
+    pub waiting_save: Option<(WriteSeq, MaintenanceJob)>,
     /// Set after a full disk, until the next round.
     pub is_resting: bool,
 
@@ -61,6 +63,7 @@ impl Maintenance {
         Self {
             last_table,
             is_busy: false,
+            waiting_save: None,
             is_resting: false,
             logged_space: (DiskSpace::Plenty, Duration::ZERO),
             next_round_at: Duration::ZERO,
@@ -148,7 +151,15 @@ impl Store {
         if self.maintenance.is_busy {
             return None;
         }
-        let chore = self.next_chore()?;
+        let waiting = self.maintenance.waiting_save.take();
+        let (mark, chore) = waiting.or_else(|| Some((self.written(), self.next_chore()?)))?;
+        // A manifest has the latest trims and ballots, which may follow from entries that are not synced yet.
+        // Only a disk that refuses those entries saves it first, since that is what makes room for them.
+        if matches!(chore, MaintenanceJob::Save { .. }) && mark > self.synced() && !self.is_stuck()
+        {
+            self.maintenance.waiting_save = Some((mark, chore));
+            return None;
+        }
         self.maintenance.is_busy = true;
         Some(chore)
     }

@@ -14,11 +14,11 @@ pub(super) struct Run {
     pub first: Stamp,
     pub last: Stamp,
     pub weight: u64,
-    /// Its slices can be read once this is synced.
+    /// Where its last slice ends.
     pub written: WriteSeq,
     pub len: u32,
     /// Whether a replay of the stream finds these items by itself.
-    is_imported: bool,
+    pub is_imported: bool,
 }
 
 impl Run {

@@ -18,6 +18,7 @@ use super::memtable::Run;
 use super::page::{Pages, Place};
 use super::shard_meta::ShardGeneration;
 use super::table::{Block, Section, Table};
+use super::unsynced_entries::EntriesInMemory;
 use super::{FileName, Page};
 
 /// Where some tags' slices can be found.
@@ -28,6 +29,7 @@ pub(super) struct Snapshot {
     /// The tags to look for in tables, in order, each with the stamp to start after.
     pub filed: Vec<(Tag, Stamp)>,
     pub tables: Arc<Vec<Arc<Table>>>,
+    pub unsynced: EntriesInMemory,
     pub through: Stamp,
 }
 
@@ -69,7 +71,17 @@ impl Snapshot {
                 merge.through = mark.stamp;
             }
         }
-        for ((slice, place), data) in slices.iter_mut().zip(&places).zip(pages.fetch(&places)?) {
+        let (mut on_disk, mut disk_places) = (Vec::new(), Vec::new());
+        for (slice, place) in slices.iter_mut().zip(places) {
+            if let Some(data) = self.unsynced.get(place) {
+                slice.data = data;
+            } else {
+                on_disk.push(slice);
+                disk_places.push(place);
+            }
+        }
+        let fetched = pages.fetch(&disk_places)?;
+        for ((slice, place), data) in on_disk.into_iter().zip(disk_places).zip(fetched) {
             slice.data = data.ok_or(QueryError::Damaged(place.file))?;
         }
         Ok(Page { slices, through: merge.through })

@@ -11,7 +11,6 @@ use super::io_job::IoFailure;
 use super::page::Pages;
 use super::query::{QueryError, Snapshot};
 use super::shard_meta::{Gap, Shard};
-use super::value_log::LogId;
 use super::{Event, Page, ReadFailure, Store, StoreReadId, WriteSeq, repair};
 
 /// The most queries that are handed out at once. The rest wait in order.
@@ -199,7 +198,12 @@ impl Store {
         if let Question::Lacking(_) | Question::Read { stops_at_gaps: false, .. } = question {
             Arc::make_mut(&mut tables).retain(|it| !self.maintenance.kept.contains_key(&it.number));
         }
-        let mut snapshot = Snapshot { tenancy: shard.tenancy, runs, filed, tables, through };
+        let unsynced = match question {
+            Question::Read { .. } => self.unsynced_entries.of(id),
+            _ => Default::default(),
+        };
+        let mut snapshot =
+            Snapshot { tenancy: shard.tenancy, runs, filed, tables, unsynced, through };
         let (mut needs, mut gaps) = (WriteSeq::default(), Vec::new());
         for (tag, after) in tags {
             gaps.extend(shard.gaps.of(tag).filter_map(|gap| gap.within(after, through)));
@@ -216,8 +220,8 @@ impl Store {
                 continue;
             }
             for run in tail.runs_between(after, through) {
-                // Only synced entries are indexed, but imports are in the write-ahead log at once.
-                if run.log() == LogId::WAL {
+                // Imports are indexed as they are queued, and are not kept in memory as entries are.
+                if run.is_imported {
                     needs = needs.max(run.written);
                 }
                 snapshot.runs.push((tag, after, run));

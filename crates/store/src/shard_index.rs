@@ -56,7 +56,7 @@ impl ShardIndex {
 }
 
 impl Store {
-    /// Files ranges of a synced, committed entry's data as slices of `tag`. A tag's slices must come
+    /// Files ranges of a committed entry's data as slices of `tag`. The entry need not be synced. A tag's slices must come
     /// in stamp order. One that was indexed before, or is trimmed, is ignored.
     ///
     /// # Panics

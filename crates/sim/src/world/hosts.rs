@@ -1,6 +1,7 @@
 //! A log node's machine: its disk, its clock, and the loop that the real driver runs.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -44,6 +45,8 @@ pub(super) struct Host {
     disk_delay: Duration,
     /// Added to each read as well.
     read_delay: Duration,
+    /// Until when jobs of each class make no progress.
+    stalls: BTreeMap<IoClass, Duration>,
     clock_error_ms: i64,
     pub is_powered: bool,
     pub is_given_up: bool,
@@ -91,6 +94,7 @@ impl Host {
             settled_disk_id: disk_id,
             disk_delay,
             read_delay,
+            stalls: BTreeMap::new(),
             clock_error_ms: 0,
             is_powered: true,
             is_given_up: false,
@@ -167,6 +171,9 @@ impl World {
         if self.saboteur.trusts_any_disk() {
             self.process(id).expect("it has just started").node.plant_trust_in_disk();
         }
+        if self.saboteur.applies_uncommitted() {
+            self.process(id).expect("it has just started").node.plant_hasty_apply();
+        }
         self.wake(id.into());
         Ok(())
     }
@@ -183,6 +190,9 @@ impl World {
     pub fn stop(&mut self, id: NodeId, how: Stop) {
         let host = self.hosts.get_mut(&id).expect("the node exists");
         host.settled_disk_id = host.listed_disk_id();
+        if host.process.as_ref().is_some_and(|it| it.node.is_ahead_of_disk()) {
+            self.trace.mark(self.now, id.into(), "a leader ends ahead of its disk", "");
+        }
         let mut jobs: Vec<_> =
             host.process.take().into_iter().flat_map(|it| it.jobs.into_values()).collect();
         jobs.shuffle(&mut self.rng);
@@ -255,6 +265,12 @@ impl World {
     /// Makes each disk job that a node starts from now on take this much longer.
     pub fn slow_disk(&mut self, id: NodeId, delay: Duration) {
         self.hosts.get_mut(&id).expect("the node exists").disk_delay = delay;
+    }
+
+    /// Lets none of a node's disk jobs of these classes end for a while, not even those that have begun.
+    pub fn stall_disk(&mut self, id: NodeId, classes: &[IoClass], time: Duration) {
+        let stalls = &mut self.hosts.get_mut(&id).expect("the node exists").stalls;
+        stalls.extend(classes.iter().map(|&class| (class, self.now + time)));
     }
 
     /// Makes each read that a node starts from now on take this much longer, and none of its writes.
@@ -360,9 +376,20 @@ impl World {
     }
 
     pub(super) fn end_job(&mut self, id: NodeId, job: u64) {
-        for id in both_machines(id) {
-            if let Some(job) = self.process(id).and_then(|process| process.jobs.remove(&job)) {
-                self.tell_node(id, Input::Done(Box::new(job.run())));
+        for machine in both_machines(id) {
+            let Some(Host { process: Some(process), stalls, .. }) = self.hosts.get_mut(&machine)
+            else {
+                continue;
+            };
+            let Entry::Occupied(running) = process.jobs.entry(job) else { continue };
+            match stalls.get(&running.get().class()) {
+                Some(&until) if until > self.now => {
+                    self.schedule(until - self.now, Event::JobEnds(id, job))
+                }
+                _ => {
+                    let done = running.remove().run();
+                    self.tell_node(machine, Input::Done(Box::new(done)));
+                }
             }
         }
     }

@@ -36,6 +36,8 @@ fn a_full_disk_takes_a_little_of_each_input_that_a_job_has_read_to_its_end() {
         refusals = if it.outcome(record) == Fate::Refused { refusals + 1 } else { 0 };
         refusals > 50
     });
+    // Each leader has its own allowance, and the disk that filled first may have cost its node the lead.
+    stage.wait_for("the preferred leader", |it| it.leader(HOME) == Some(NODES[0]));
 
     let mut taken = 0;
     while let Some(stamp) = send(&mut stage, busy, true) {

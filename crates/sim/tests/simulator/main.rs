@@ -44,6 +44,7 @@ mod salvage;
 mod sample;
 mod slow_clusters;
 mod slow_majorities;
+mod stalled_disks;
 mod stalls;
 mod state;
 mod succession;

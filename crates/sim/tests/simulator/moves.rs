@@ -253,11 +253,11 @@ fn a_seek_that_a_trim_of_the_old_home_overtakes_does_not_say_that_the_tag_is_emp
     let new = stage.save(clerk, ORDERS);
     stage.run_for(ms(500));
 
-    stage.slow_disk(NODES[0], ms(100));
+    stage.slow_reads(NODES[0], ms(100));
     let seek = stage.client(seeker).call(HOME, Query::Seek(ORDERS, Seek::Offset(0)));
     // It has been through the log by now, and is with the store.
-    stage.run_for(ms(130));
-    stage.slow_disk(NODES[0], ms(0));
+    stage.run_for(ms(30));
+    stage.slow_reads(NODES[0], ms(0));
     stage.command(HOME, Command::Trim(vec![(ORDERS, old.stamp)]));
     stage.wait_for("an answer", |it| it.client(seeker).is_settled());
     let (_, answer) = stage.history.borrow()[seek].answer.clone().unwrap();

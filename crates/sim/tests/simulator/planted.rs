@@ -21,6 +21,11 @@ fn a_volatile_cache_loses_what_was_acknowledged() {
 }
 
 #[test]
+fn so_does_a_leader_that_applies_one_entry_too_many() {
+    is_found(Bug::AppliesUncommitted, Promise::Durability);
+}
+
+#[test]
 fn so_does_recovering_from_disks_that_have_noticed_a_lying_fsync() {
     let mut stage = Stage::new(Shape { nodes: 3, shards: 1, replicas: 3 }, Some(Bug::LyingFsync));
     let writer = stage.writer(HOME);

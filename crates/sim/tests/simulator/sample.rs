@@ -3,7 +3,7 @@
 use tagline_sim::{Coverage, SeededRun, Subject};
 
 /// What the sample must get to, or it would pass by proving little.
-const LOG_BRANCHES: [&str; 24] = [
+const LOG_BRANCHES: [&str; 25] = [
     "catching up from a snapshot",
     "copying slows down",
     "slices are damaged",
@@ -15,6 +15,7 @@ const LOG_BRANCHES: [&str; 24] = [
     "an operator has confirmed a recovery",
     "exited because its disk failed",
     "all nodes lose power",
+    "a leader ends ahead of its disk",
     "disk wiped",
     "disk not mounted",
     "disk mounted late",

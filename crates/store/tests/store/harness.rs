@@ -101,6 +101,8 @@ pub struct Harness {
     pub applied: u64,
     /// Set to have entries written to a value log.
     pub value_log_key: Option<u32>,
+    /// Set to keep the logs' writes here, and not run them.
+    pub stalled: Option<Vec<IoJob>>,
     disk: Arc<Metered>,
     now: Duration,
 }
@@ -127,6 +129,7 @@ impl Harness {
             events: vec![],
             applied,
             value_log_key: None,
+            stalled: None,
             disk,
             now: Duration::ZERO,
         };
@@ -152,7 +155,10 @@ impl Harness {
     /// Runs jobs until there are none, while time stands still.
     pub fn drain(&mut self) {
         while let Some(job) = self.store.poll_job() {
-            self.store.handle_done(job.run());
+            match (&mut self.stalled, job.class()) {
+                (Some(stalled), IoClass::Log | IoClass::Values) => stalled.push(job),
+                _ => self.store.handle_done(job.run()),
+            }
         }
         while let Some(event) = self.store.poll_event() {
             match event {

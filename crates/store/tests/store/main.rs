@@ -11,4 +11,5 @@ mod reading;
 mod replay;
 mod scrubbing;
 mod space;
+mod stalled_logs;
 mod writing;

@@ -144,7 +144,8 @@ impl FollowerWatch {
             links.send(node, Message::Needed, cx);
             // It has no room for the entries that it lacks, but it can accept a snapshot.
             if cx.space_of(node) >= DiskSpace::Critical {
-                log.raft.mut_store().shrink(log.applied.index, 0);
+                let synced = log.applied.index.min(log.persisted());
+                log.raft.mut_store().shrink(synced, 0);
             }
         }
     }

@@ -52,6 +52,11 @@ impl ReplicatedLog {
         self.raft.raft.raft_log.committed
     }
 
+    /// The index of the last entry that this disk has synced. A leader may have applied more.
+    pub fn persisted(&self) -> u64 {
+        self.raft.raft.raft_log.persisted
+    }
+
     pub fn has_deferred_copy(&self) -> bool {
         self.ballot.0.has_deferred_copy
     }

@@ -24,8 +24,7 @@ fn report_while_halted(
     rejoin: &RejoinState,
     cx: &mut Context,
 ) {
-    let raft_log = &log.raft.raft.raft_log;
-    let members = log.members_through(raft_log.committed.min(raft_log.persisted));
+    let members = log.members_through(log.committed().min(log.persisted()));
     if members.joint.is_some() && rejoin.is_cleared() && cx.store.is_whole(log.shard) {
         links.send(leader, Message::Whole(members.changes), cx);
     }
@@ -50,7 +49,7 @@ impl Replica {
     /// Whether its disk has every slice that its state retains.
     pub(crate) fn is_whole(&self, cx: &Context) -> bool {
         self.is_caught_up()
-            && self.log.applied.index <= self.log.raft.raft.raft_log.persisted
+            && self.log.applied.index <= self.log.persisted()
             && cx.store.is_whole(self.log.shard)
     }
 

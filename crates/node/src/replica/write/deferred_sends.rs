@@ -1,9 +1,10 @@
 //! Entries go at once only to the followers that a commit is waiting for.
 //!
 //! The others get theirs at the next tick, in one packet, and sync them together. A follower that
-//! stalls is overtaken within a tick, and is then the one that waits. On a quiet shard all
-//! followers are level, so none waits. To Raft this is only a slow link. A [sick](crate::health)
-//! replica is never counted on, not even while it happens to be ahead.
+//! stalls is overtaken within a tick, and is then the one that waits. So is a leader whose own disk
+//! stalls, and then none waits. On a quiet shard all replicas are level, so none waits either. To Raft
+//! this is only a slow link. A [sick](crate::health) replica is never counted on, not even while it
+//! happens to be ahead.
 //!
 //! A follower that is far behind gets its entries a few messages at a time. All at once, they would
 //! keep the leader's thread, and then the follower's disk, from every other shard.
@@ -52,8 +53,8 @@ impl DeferredSends {
         }
     }
 
-    /// Whether entries for `follower` can wait for the next tick: this leader and the voters that are
-    /// ahead of it are a majority, without any that is degraded.
+    /// Whether entries for `follower` can wait for the next tick: the voters that have synced more
+    /// than it are a majority, without any that is degraded.
     pub fn can_spare(
         &self,
         follower: NodeId,
@@ -63,10 +64,8 @@ impl DeferredSends {
     ) -> bool {
         let progress = |node: NodeId| tracker.get(node.0.into());
         let matched = |node| progress(node).map(|it| it.matched);
-        let is_counted_on = |voter| {
-            (voter == cx.me || matched(voter) > matched(follower))
-                && cx.fitness(voter) != Fitness::Sick
-        };
+        let is_counted_on =
+            |voter| matched(voter) > matched(follower) && cx.fitness(voter) != Fitness::Sick;
         // Finding out what a follower has takes several exchanges, and each would cost a tick.
         cx.ticks >= self.near_until_tick
             && progress(follower).is_some_and(|it| it.state == ProgressState::Replicate)

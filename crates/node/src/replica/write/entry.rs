@@ -90,6 +90,13 @@ pub(crate) fn is_proposal(entry: &Entry) -> bool {
         && matches!(format::decode(&entry.data), Ok(Prefix::Proposal | Prefix::Values(_)))
 }
 
+/// Whether an entry says that it changes nothing about the replica itself, so that it may be [applied early](super::early_apply).
+pub(crate) fn may_apply_unsynced(entry: &Entry) -> bool {
+    is_proposal(entry)
+        || entry.entry_type == EntryType::EntryNormal
+            && matches!(format::decode(&entry.data), Ok(Prefix::Compare))
+}
+
 /// A decoded entry.
 pub(crate) enum Decoded<'a> {
     /// With the version of the topology that it follows from.

@@ -2,6 +2,7 @@
 
 mod cut_pause;
 pub(crate) mod deferred_sends;
+mod early_apply;
 pub(crate) mod entry;
 mod expiry_check;
 mod follower_lag;

@@ -91,6 +91,12 @@ impl Replica {
         !self.writes.committed.is_empty()
     }
 
+    /// Whether it leads, and has entries to apply.
+    pub fn has_clients_to_answer(&self, cx: &Context) -> bool {
+        self.leading_term().is_some()
+            && (self.has_committed() || self.next_early_entry(cx).is_some())
+    }
+
     /// Does all of one round of Raft's output at once.
     pub(crate) fn handle_ready(&mut self, cx: &mut Context) {
         self.write_and_send(cx);
@@ -161,7 +167,8 @@ impl Replica {
             messages,
         });
 
-        self.writes.committed.append(&mut ready.take_committed_entries());
+        let committed = ready.take_committed_entries().into_iter();
+        self.writes.committed.extend(committed.skip_while(|it| it.index <= self.log.applied.index));
         self.log.raft.advance_append_async(ready);
         // Entries wait only while nothing but clients and readers depends on them.
         let is_steady = self.is_caught_up()
@@ -176,11 +183,14 @@ impl Replica {
 
     /// Applies what has committed. True if there was anything.
     pub(crate) fn apply_waiting(&mut self, cx: &mut Context) -> bool {
-        if self.writes.committed.is_empty() {
+        let had_committed = self.has_committed();
+        if had_committed {
+            let committed = std::mem::take(&mut self.writes.committed);
+            self.apply_committed(committed, cx);
+        }
+        if !self.apply_early(cx) && !had_committed {
             return false;
         }
-        let committed = std::mem::take(&mut self.writes.committed);
-        self.apply_committed(committed, cx);
         self.follow_role(cx);
         self.release_synced(cx);
         true
@@ -197,10 +207,10 @@ impl Replica {
             self.log.raft.on_persist_ready(done.number);
             done.messages.into_iter().for_each(|(to, message)| self.links.post(to, message, cx));
         }
-        // Raft is told here of all that was applied, since a snapshot counts only once it is durable.
-        let raft_log = &self.log.raft.raft.raft_log;
-        if (raft_log.applied + 1..=raft_log.persisted).contains(&self.log.applied.index) {
-            self.log.raft.advance_apply_to(self.log.applied.index);
+        // Raft is told here of all that was applied, since an entry or a snapshot counts only once it is durable.
+        let durable = self.log.applied.index.min(self.log.persisted());
+        if durable > self.log.raft.raft.raft_log.applied {
+            self.log.raft.advance_apply_to(durable);
             // A new member gets a snapshot. Midway through the raft_log it might believe in a group of the
             // past, in which it was a voter and that no longer has a say.
             if self.log.state.members.changes > 0 {

@@ -95,9 +95,10 @@ impl Run {
     pub(super) fn apply(&mut self, shard: ShardId) {
         let (history, replica) =
             (&self.histories[shard.0 as usize], self.replicas.get_mut(&shard).unwrap());
-        let synced =
-            replica.matched.iter().rfind(|it| it.0 <= self.store.synced()).map_or(0, |it| it.1);
-        while replica.applied < synced && self.random.random_ratio(9, 10) {
+        // A leader does not wait for its disk.
+        let mark = if self.random.random_ratio(1, 3) { WriteSeq::MAX } else { self.store.synced() };
+        let due = replica.matched.iter().rfind(|it| it.0 <= mark).map_or(0, |it| it.1);
+        while replica.applied < due && self.random.random_ratio(9, 10) {
             replica.applied += 1;
             for (within, slice) in &history.committed[replica.applied as usize - 1].slices {
                 self.store.index(shard, replica.applied, slice.tag, [(within.clone(), slice.mark)]);
