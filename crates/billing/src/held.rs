@@ -124,11 +124,13 @@ impl<S: ChargeFlag> Held<S> {
         self.charged.note_delay(second - ts / 1000);
     }
 
-    /// Notes the second of another copy, if that was logged sooner. A forwarded copy can arrive after later ones.
-    pub fn note_copy(&mut self, second: Second, ts: Time) {
-        if self.charged.delay().is_some_and(|delay| second - ts / 1000 < delay) {
+    /// Notes the second of another copy if that was logged sooner, and says so. A forwarded copy can arrive after later ones.
+    pub fn note_copy(&mut self, second: Second, ts: Time) -> bool {
+        let is_sooner = self.charged.delay().is_some_and(|delay| second - ts / 1000 < delay);
+        if is_sooner {
             self.note_logged(second, ts);
         }
+        is_sooner
     }
 
     /// Notes that it is charged. Gives the fields for its charge, and the second in which it was logged if that was noted.

@@ -2,31 +2,32 @@
 
 mod explain;
 mod find;
+mod novelty;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tagline_stream::{
-    AgedTimers, Chores, Either, Expiring, Novelty, Once, Out, Packed, Process, Shortage, Side,
-    State, Time, millis,
+    AgedTimers, Chores, ClusterFormat, Either, Expiring, Novelty, Once, Out, Packed, Process,
+    Shortage, Side, State, Time, millis,
 };
 
 use crate::carry::Forwarded;
+use crate::charge_dates::{ChargeDates, Seconds};
 use crate::events::{Click, Id, Impression};
 use crate::grace::Grace;
 use crate::held::{Held, pack};
 use crate::old_floors::OldFloors;
-use crate::outcomes::{Billable, Cause, Match, Outcome, Reason, Unbilled};
+use crate::outcomes::{Billable, Cause, Change, Match, Outcome, Reason, Unbilled};
 use crate::pending::{Second, second_of};
 use crate::room::{RoomPolicy, WhenFull};
 use crate::version::Version;
-use crate::waiting_clicks::{Overdue, Waiting, WaitingClicks};
+use crate::waiting_clicks::{ANNEX_HOST, Overdue, Waiting, WaitingClicks};
 use find::{Found, Place};
+use novelty::NONE_FORGOTTEN;
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
 const RELEASE_CLICKS: usize = 256;
-/// The floor of the charges when none has been forgotten. No `ts` is negative.
-const NONE_FORGOTTEN: Time = -1;
 
 /// The click that was charged to an impression, unless version 2 charged it.
 pub type ChargedBy = Option<Packed>;
@@ -51,6 +52,9 @@ pub struct Join<V: Version> {
     /// The part of the grace that is promised.
     grace: Time,
     skew: Time,
+    /// The first attribution and the skew. The floor of the charges is stored this much too low, so it never changes.
+    margin: Time,
+    format: ClusterFormat,
     /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution. What is
     /// kept beyond the promised grace is archived, and only clicks look for it.
     pub held: Expiring<Packed, Held<V::Charged>>,
@@ -63,6 +67,7 @@ pub struct Join<V: Version> {
     /// The ids that may have more clicks to release.
     releases: Chores<Id>,
     room: Option<RoomPolicy>,
+    dates: ChargeDates,
     has_adjustments: bool,
     /// Whether, in the move that is under way, each id's state comes from one partition, and so needs no merging.
     pub moves_whole_ids: bool,
@@ -88,11 +93,15 @@ impl<V: Version> Join<V> {
             true => state.aged_timers_on_demand("young clicks", deadlines),
             false => state.aged_timers("young clicks", deadlines),
         };
+        let skew = millis(skew).min(Time::MAX / 2);
+        let margin = expiry_offset + skew;
         Self {
             attribution,
             expiry_offset,
             grace: millis(grace.promised()),
-            skew: millis(skew).min(Time::MAX / 2),
+            skew,
+            margin,
+            format: state.cluster_format(),
             // Every impression goes in here, and `Packed` has its own tests of being read back.
             held: held.delayed_by(attribution - expiry_offset).without_read_back().on_demand(),
             old_floors,
@@ -100,28 +109,15 @@ impl<V: Version> Join<V> {
             deadlines,
             releases: state.chores("unfinished releases"),
             room: limits.when_full.map(|it| RoomPolicy::new(it, limits.attribution, grace)),
+            dates: ChargeDates::new(state, ANNEX_HOST),
             has_adjustments: limits.has_adjustments,
             moves_whole_ids: false,
-            charges: V::REMEMBERS
-                .then(|| state.archived_once_with_notes("charges").without_read_back()),
-        }
-    }
-
-    /// Earlier versions remembered no charges. So the first time that this is called, all that they dropped or still
-    /// hold comes to count as forgotten, but for what was dated ahead. That is read, and its charges are remembered.
-    ///
-    /// It must be called before the join takes an event or an entry.
-    #[inline]
-    pub fn inherit_charges(&mut self) {
-        let offset = self.expiry_offset;
-        if let Some(charges) = self.charges.as_mut().filter(|it| it.floor() < NONE_FORGOTTEN) {
-            let latest = self.held.coming_floor();
-            let unread = self.held.visit_after(latest, |key, held, expiry| {
-                if held.is_charged() {
-                    charges.insert(&key, expiry - offset, latest.saturating_sub(offset));
-                }
-            });
-            charges.raise_floor(unread.saturating_sub(offset).max(NONE_FORGOTTEN));
+            charges: V::REMEMBERS.then(|| {
+                state
+                    .archived_once_with_notes("charges")
+                    .with_margin(margin, attribution)
+                    .without_read_back()
+            }),
         }
     }
 
@@ -130,10 +126,18 @@ impl<V: Version> Join<V> {
         let expiry = self.expiry(ts);
         let mut earlier = self.find_indexed(&key);
         if let Some(first) = earlier.as_mut().filter(|it| it.place == Place::Young) {
+            let is_redated = self.second(out).is_some_and(|second| {
+                let lower = |_, it: &mut Seconds| it.impression = it.impression.min(Some(second));
+                if first.held.is_charged() {
+                    self.dates.note_copy(id, lower, out);
+                }
+                first.held.note_copy(second, first.expiry - self.expiry_offset)
+            });
             // Rule 2: it may have been sent again with its click, which must still find it.
             if V::REMEMBERS && first.expiry == expiry {
-                self.second(out).inspect(|&second| first.held.note_copy(second, ts));
                 self.held.insert_capped(&key, &first.held, expiry, Time::MIN);
+            } else if is_redated {
+                self.held.replace(&key, &first.held);
             }
             return;
         }
@@ -158,41 +162,6 @@ impl<V: Version> Join<V> {
     #[inline]
     fn second(&self, out: &Out<'_, Outcome>) -> Option<Second> {
         (V::REMEMBERS && self.has_adjustments).then(|| second_of(out.position()))
-    }
-
-    /// Rules 1 and 6: whether an impression that repeats no young one was charged before. `old` is the expiry of an old
-    /// one with its id, if the index has one.
-    #[inline]
-    fn novelty(
-        &mut self,
-        key: &Packed,
-        impression: &Impression,
-        ts: Time,
-        old: Option<Time>,
-    ) -> Novelty {
-        if self.old_floors.cover(impression, self.expiry(ts)) {
-            return Novelty::TooOld;
-        } else if ts > self.latest_repeat() && old.is_none() {
-            return Novelty::New;
-        }
-        let (tolerance, charges) = (self.tolerance(), self.charges.as_mut());
-        let check = |charges: &mut Once<_, _>| match charges.check_within(key, ts, tolerance) {
-            // The rule refuses by the impression's own time.
-            Novelty::TooOld if ts > charges.floor() => Novelty::New,
-            novelty => novelty,
-        };
-        match charges.map_or(Novelty::TooOld, check) {
-            // Had it come before, the index would still have it.
-            Novelty::TooOld if ts > self.latest_dropped() && Some(self.expiry(ts)) > old => {
-                Novelty::New
-            }
-            novelty => novelty,
-        }
-    }
-
-    /// Rule 1: how far an impression may be from one that was charged, and still count as charged.
-    fn tolerance(&self) -> u64 {
-        (self.attribution + self.skew) as u64
     }
 
     /// That of an impression with this `ts`.
@@ -249,7 +218,12 @@ impl<V: Version> Join<V> {
         let (carried, its_second) = held.charge(*expiry - self.expiry_offset);
         let Waiting { click_id, ts, second, .. } = click;
         let billable = Billable { click_id, impression_id: id.clone(), advertiser, amount, ts };
-        out.emit_at(ts, Either::Left(Match { billable, carried, second: second.max(its_second) }));
+        let seconds = Seconds { click: second, impression: its_second };
+        let charge = Match { billable, carried, second: seconds.date() };
+        if charge.second.is_some() {
+            self.dates.add(&charge, *expiry, seconds, out);
+        }
+        out.emit_at(ts, Either::Left(Change::Match(charge)));
     }
 
     pub fn remember_charge(
@@ -286,7 +260,17 @@ impl<V: Version> Join<V> {
         let second = self.second(out);
         let mut click = Waiting { click_id, ts, reason, birth, is_late, cause: None, second };
         match self.find(&key, ts) {
-            Some(found) if self.is_charged(&key, &found) => click.reason = Some(Reason::Duplicate),
+            Some(found) if self.is_charged(&key, &found) => {
+                click.reason = Some(Reason::Duplicate);
+                let expiries = self.matching_expiries(ts);
+                let lower = |expiry, it: &mut Seconds| {
+                    it.click =
+                        if expiries.contains(&expiry) { it.click.min(second) } else { it.click };
+                };
+                if second.is_some() {
+                    self.dates.note_copy(id, lower, out);
+                }
+            }
             Some(mut found) => {
                 self.charge((id, &key), &mut found, (click, logged), out);
                 return self.save_charged(&key, &found);
@@ -315,7 +299,7 @@ impl<V: Version> Join<V> {
     fn dropped_through(&mut self) -> Time {
         let dropped = self.held.floor().max(self.old_floors.greatest());
         let refused =
-            self.charges.as_ref().map_or(Time::MIN, |it| it.floor().min(self.latest_dropped()));
+            self.forgotten_through().map_or(Time::MIN, |it| it.min(self.latest_dropped()));
         dropped.saturating_sub(self.expiry_offset).max(refused)
     }
 

@@ -9,7 +9,7 @@ use tagline_stream::{Either, Out, Process, Reject, RejectedRecord, State, Table,
 use crate::adjustments::Adjustment;
 use crate::carry::{Carried, Carry, Fields};
 use crate::events::{Budget, Id};
-use crate::outcomes::{Billable, Match};
+use crate::outcomes::{Billable, Change, Match, Redating};
 use crate::pending::{Pending, Second};
 use crate::version::Version;
 
@@ -23,12 +23,27 @@ pub enum Entry {
     },
     Adjustment(Box<Adjustment>),
     /// A click in a job that has adjustments, and the second by which it and its impression had been logged.
+    ///
+    /// From format 23 on, one with empty ids, which no click has, is a [`Redating`] from the second in its `ts`. A further
+    /// variant would change the job's types, and leave running jobs without redatings until they were upgraded.
     DatedClick(Box<(Billable, Carried)>, Second),
 }
 
 impl Entry {
     #[inline]
-    pub fn of_click(Match { billable, carried, second }: Match) -> Self {
+    pub fn of_change(change: Change) -> Self {
+        match change {
+            Change::Match(it) => Self::of_click(it),
+            Change::Redating(Redating { advertiser, amount, from, to }) => {
+                let [click_id, impression_id] = ["", ""].map(Id::new);
+                let billable = Billable { click_id, impression_id, advertiser, amount, ts: from };
+                Self::DatedClick((billable, Carried::default()).into(), to)
+            }
+        }
+    }
+
+    #[inline]
+    fn of_click(Match { billable, carried, second }: Match) -> Self {
         match second {
             Some(second) => Self::DatedClick((billable, carried).into(), second),
             None if carried.is_empty() => Self::Click(billable),
@@ -234,6 +249,13 @@ impl<V: Version> Process for Ledger<V> {
             Entry::Adjustment(adjustment) => {
                 let adjustments = adjustments.as_mut().expect("this task has yet to be upgraded");
                 return adjustments.pending.add(*adjustment);
+            }
+            Entry::DatedClick(click, to) if click.0.click_id.is_empty() => {
+                let Billable { amount, ts: from, .. } = click.0;
+                if let Some(adjustments) = adjustments {
+                    adjustments.pending.redate_charge(advertiser, (from, to), amount);
+                }
+                return;
             }
             Entry::DatedClick(click, second) => {
                 if let Some(adjustments) = adjustments {

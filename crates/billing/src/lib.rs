@@ -11,6 +11,7 @@
 
 mod adjustments;
 mod carry;
+mod charge_dates;
 mod click_queues;
 mod events;
 mod grace;
@@ -30,6 +31,7 @@ mod spend;
 mod version;
 mod waiting_clicks;
 
+use std::convert::identity;
 use std::fmt::Display;
 use std::str::FromStr;
 use std::time::Duration;
@@ -189,7 +191,7 @@ fn define<V: Version, T: 'static>(
         has_adjustments,
     };
     let (impressions, shown) = impressions.branch(Activity::of_impression);
-    let (matches, unbilled) = impressions
+    let (changes, unbilled) = impressions
         .key_by(|impression| impression.impression_id().clone())
         .partitioned_by(partitioner)
         .connect(clicks.key_by(|click| click.impression_id.clone()).partitioned_by(partitioner))
@@ -199,10 +201,11 @@ fn define<V: Version, T: 'static>(
         .write(outputs::UNBILLED.sink(format).keyed_by(|it: &Unbilled| it.impression_id.clone()));
 
     // Rules 3, 4 and 9: the ledger, cutoffs and adjustments. It waits for no shard but the one that has news.
-    let (matches, charged) = matches.branch(|it| Activity::of_charge(&it.billable));
-    let (matches, derived) = matches.branch(move |it| derive(&it.billable));
-    let (charges, rest) = matches
-        .map(|it| V::LedgerEntry::from(Entry::of_click(it)))
+    let (changes, charged) = changes.branch(|it| it.billable().map(Activity::of_charge));
+    let (changes, derived) = changes.branch(move |it| it.billable().map(&derive));
+    let (charged, derived) = (charged.filter_map(identity), derived.filter_map(identity));
+    let (charges, rest) = changes
+        .map(|it| V::LedgerEntry::from(Entry::of_change(it)))
         .merge(orders)
         .key_by(|entry| V::advertiser(entry).clone())
         .ahead()

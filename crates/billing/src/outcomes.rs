@@ -7,7 +7,32 @@ use crate::carry::Carried;
 use crate::events::Id;
 use crate::pending::Second;
 
-pub type Outcome = Either<Match, Unbilled>;
+pub type Outcome = Either<Change, Unbilled>;
+
+/// What the join tells the ledger.
+pub enum Change {
+    Match(Match),
+    Redating(Redating),
+}
+
+impl Change {
+    /// The click, if one is to be charged.
+    #[inline]
+    pub fn billable(&self) -> Option<&Billable> {
+        match self {
+            Self::Match(it) => Some(&it.billable),
+            Self::Redating(_) => None,
+        }
+    }
+}
+
+/// Says that a charge which was dated by the second `from` had been logged by the second `to`.
+pub struct Redating {
+    pub advertiser: Id,
+    pub amount: u64,
+    pub from: Second,
+    pub to: Second,
+}
 
 /// A click that is to be charged, with its impression's carried fields.
 pub struct Match {

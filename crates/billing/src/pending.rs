@@ -112,6 +112,31 @@ impl Pending {
         *self.later_totals.entry(advertiser) += u128::from(amount);
     }
 
+    /// Gives a charge that has been noted an earlier second.
+    pub fn redate_charge(&mut self, advertiser: &Id, (from, to): (Second, Second), amount: u64) {
+        let first = self.first(advertiser);
+        if from < self.counted_by_all(first) {
+            return;
+        }
+        // It is not listed if it came before an upgrade had brought this task the adjustments.
+        let Some((_, sum)) = self.later_charges.remove(advertiser, |it| it.0.cmp(&from)) else {
+            return;
+        };
+        let moved = sum.min(amount.into());
+        if sum > moved {
+            self.later_charges.insert(advertiser, (from, sum - moved), |a, b| a.0 <= b.0);
+        }
+        self.lower_later_total(advertiser, moved);
+        self.note_charge(advertiser, to, moved as u64);
+    }
+
+    fn lower_later_total(&mut self, advertiser: &Id, by: u128) {
+        let left = self.later_totals.remove(advertiser).unwrap_or(0) - by;
+        if left > 0 {
+            self.later_totals.insert(advertiser, left);
+        }
+    }
+
     /// Handles a timer of an advertiser whose ledger has this `total`. Gives the adjustment that is to be judged now, if
     /// any is, and the part of the total that counts for it. `is_safe` says of such a part whether the verdict would be
     /// the same if some more charges counted.
@@ -168,10 +193,7 @@ impl Pending {
                 return Some(second);
             }
             self.later_charges.remove_first(advertiser);
-            let left = self.later_totals.remove(advertiser).unwrap_or(0) - sum;
-            if left > 0 {
-                self.later_totals.insert(advertiser, left);
-            }
+            self.lower_later_total(advertiser, sum);
         }
         Some(self.first_later(advertiser)?.0)
     }

@@ -20,6 +20,11 @@ const FANOUT: u64 = 64;
 /// Workers of earlier formats would not keep the counts of charged clicks up to date.
 const COUNTING_FORMAT: u32 = 23;
 
+/// How many of an id's clicks are compared to find the one that was logged first.
+const MAX_COMPARED: usize = 4096;
+/// The store that has the join's annexes.
+pub const ANNEX_HOST: &str = "earliest waiting clicks";
+
 /// A click that has had no `unbilled` row.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Waiting {
@@ -171,10 +176,10 @@ impl<V: Version> WaitingClicks<V> {
         Self {
             clicks: ClickQueues::new(state),
             duplicates: state.queues("waiting duplicates"),
-            gap_ends: state.table("earliest waiting clicks"),
+            gap_ends: state.table(ANNEX_HOST),
             passed: V::REMEMBERS.then(|| state.table("passed waiting clicks")),
             sightings: V::REMEMBERS.then(|| state.table("impressions that found clicks")),
-            charged_places: state.annexed_table("earliest waiting clicks"),
+            charged_places: state.annexed_table(ANNEX_HOST),
             format: state.cluster_format(),
         }
     }
@@ -251,11 +256,18 @@ impl<V: Version> WaitingClicks<V> {
             return None;
         };
         if number + 1 < end {
-            self.mark_duplicates(id, times, overdue);
+            self.mark_duplicates(id, times.clone(), overdue);
         }
         self.count_charged_place(id);
-        let click = Waiting { reason: None, ..self.clicks.get(id, number) };
+        let mut click = Waiting { reason: None, ..self.clicks.get(id, number) };
         self.clicks.set(id, number, click.clone());
+        // Rule 9: one that was forwarded may have been logged sooner.
+        for later in (number + 1..end).take(click.second.map_or(0, |_| MAX_COMPARED)) {
+            let other = self.clicks.get(id, later);
+            if times.contains(&other.ts) && !overdue.has(&other) {
+                click.second = click.second.min(other.second);
+            }
+        }
         Some(click)
     }
 

@@ -67,7 +67,14 @@ fn either_event_may_come_a_day_after_the_other_and_a_resend_is_recognised_for_a_
     assert_eq!(it.pair("clicked too late", START), "charged");
     it.pass(8 * DAY);
     it.pass(HOUR);
-    assert_eq!(it.job.archive_bytes(), 0);
+    // The last charges stay until a later one is as old. The archive then has only that.
+    let archived_with = |it: &mut Exchange, id| {
+        assert_eq!(it.pair(id, it.now), "charged");
+        it.pass(8 * DAY);
+        it.pass(HOUR);
+        it.job.archive_bytes()
+    };
+    assert_eq!(archived_with(&mut it, "last"), archived_with(&mut with_defaults(1), "last"));
 }
 
 #[test]

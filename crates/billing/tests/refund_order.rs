@@ -70,6 +70,40 @@ fn an_impression_that_is_sent_again_does_not_date_the_charge_of_its_forwarded_co
     assert_eq!(job.take_records("charges").len(), 100);
 }
 
+/// Sends the halves of 50 pairs to partition 0 and refunds them. Six seconds later `again` go to their own partitions.
+fn refund_and_send_again(job: &mut Rehearsal, first: [&str; 2], again: &[&str]) {
+    let ids = Vec::from_iter((0..50).map(|it| it.to_string()));
+    for (stream, is_own) in first.into_iter().zip([false, again.len() == 1]) {
+        for id in &ids {
+            match is_own {
+                true => job.send(stream, id, &pair(id, id, 1000)),
+                false => send_to(job, stream, 0, &pair(id, id, 1000)),
+            }
+        }
+    }
+    ids.iter().for_each(|id| send_to(job, "refunds", 0, &refund(id, id, -1000)));
+    job.pass_age(6 * SECOND);
+    for stream in again {
+        ids.iter().for_each(|id| job.send(stream, id, &pair(id, id, 1000)));
+    }
+}
+
+#[test]
+fn a_charge_that_later_copies_have_made_is_dated_back_by_the_forwarded_ones() {
+    let [shown, clicked] = ["impressions", "clicks"];
+    for (first, again) in [
+        ([shown, clicked], &[shown][..]),
+        ([clicked, shown], &[clicked]),
+        ([shown, clicked], &[shown, clicked]),
+        ([clicked, shown], &[clicked, clicked]),
+    ] {
+        let mut job = start(PARTITIONS, 8, 0);
+        refund_and_send_again(&mut job, first, again);
+        assert_eq!(column(&mut job, "rejects", "error"), [(); 0].map(Value::from), "{again:?}");
+        assert_eq!(job.take_records("charges").len(), 100);
+    }
+}
+
 #[test]
 fn a_click_that_was_logged_later_does_not_pay_for_a_refund_and_does_not_wait_for_it() {
     let mut job = start(PARTITIONS, 8, 0);
@@ -163,7 +197,17 @@ impl Model {
 /// Events go to any partition, the two of a pair are seconds apart, and the job runs from not at all to all the time.
 #[test]
 fn verdicts_are_those_of_the_log_through_backlogs_forwarding_crashes_and_rescales() {
+    check_verdicts(false);
+}
+
+#[test]
+fn events_that_are_sent_again_to_any_partition_change_no_verdict() {
+    check_verdicts(true);
+}
+
+fn check_verdicts(sends_again: bool) {
     for seed in 0..60 {
+        let mut sent = Vec::new();
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (partitions, tasks) = [(1, 1), (4, 1), (4, 2), (4, 5), (4, 8)][seed as usize % 5];
         let mut scheduler = Scheduler::new(start(partitions, tasks, seed), seed, 30);
@@ -178,6 +222,7 @@ fn verdicts_are_those_of_the_log_through_backlogs_forwarding_crashes_and_rescale
                     let [first, other] =
                         [["impressions", "clicks"], ["clicks", "impressions"]][number % 2];
                     send_to(job, first, partition, &event);
+                    sent.push((first, event.clone()));
                     halves.push((other, event));
                 }
                 3..6 if !halves.is_empty() => {
@@ -185,6 +230,7 @@ fn verdicts_are_those_of_the_log_through_backlogs_forwarding_crashes_and_rescale
                     send_to(job, stream, partition, &event);
                     let advertiser = event["advertiser"].as_str().unwrap().into();
                     model.charges.push((second, advertiser, event["cpc"].as_i64().unwrap()));
+                    sent.push((stream, event));
                 }
                 6..8 => {
                     let id = rng.random_range(0..80).to_string();
@@ -199,6 +245,11 @@ fn verdicts_are_those_of_the_log_through_backlogs_forwarding_crashes_and_rescale
                     job.pass_age(SECOND);
                     second += 1;
                 }
+            }
+            for _ in 0..if sends_again { sent.len().min(3) } else { 0 } {
+                let (stream, event) =
+                    &sent[rng.random_range(sent.len().saturating_sub(30)..sent.len())];
+                send_to(scheduler.job(), stream, rng.random_range(0..partitions), event);
             }
             scheduler.run(rng.random_range(0..pace));
             if number % 100 == 50 && seed % 3 > 0 && !scheduler.job().is_rescaling() {

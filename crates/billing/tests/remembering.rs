@@ -90,6 +90,27 @@ fn a_stalled_pair_is_charged_once_until_a_later_charge_has_been_forgotten() {
 }
 
 #[test]
+fn a_click_is_not_charged_again_to_a_copy_of_its_forgotten_impression_that_has_a_later_ts() {
+    for (later_by, others) in [(1, 0), (5 * SECOND, 0), (1, 3), (5 * SECOND, 3)] {
+        for minutes in 0..8 {
+            let mut it = Exchange::with_horizon("2m", 1);
+            it.show("i", START);
+            it.click("i", START);
+            for number in 1..=others {
+                it.show(&number.to_string(), START + number * 10 * SECOND);
+                it.click(&number.to_string(), START + number * 10 * SECOND);
+                it.pass(10 * SECOND);
+            }
+            assert_eq!(it.settle(), vec!["charged"; 1 + others as usize]);
+            it.pass(minutes * MINUTE);
+            it.show("i", START + later_by);
+            it.click("i", START);
+            assert_ne!(it.settle(), ["charged"], "{later_by} ms later, after {minutes} minutes");
+        }
+    }
+}
+
+#[test]
 fn impressions_that_were_never_charged_refuse_nothing() {
     let mut it = Exchange::with_horizon("1m", 1);
     it.show("unclicked", START);
@@ -223,6 +244,10 @@ fn a_charge_that_version_2_holds_with_a_time_ahead_refuses_nothing_after_the_upg
 fn a_forgotten_charge_is_refused_in_its_new_partition() {
     let mut it = Exchange::with_horizon("2m", 5);
     assert_eq!(it.pair("i", START), "charged");
+    // A charge is forgotten only along with a later one of its partition.
+    let own = |id: &str| Partitioner::Murmur2.partition(id.as_bytes(), 5);
+    let later = (0..).map(|it| it.to_string()).find(|id| own(id) == own("i")).unwrap();
+    assert_eq!(it.pair(&later, it.now), "charged");
     it.pass(3 * MINUTE);
     for partitioner in [Partitioner::Crc32, Partitioner::Fnv1a] {
         it.job.rescale_with(&partitioned_by(partitioner)).unwrap();

@@ -6,6 +6,7 @@ mod archive;
 use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::marker::PhantomData;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use super::block_store::{BlockStore, Entry};
@@ -77,6 +78,26 @@ impl<K: Data, V: Data> Expiring<K, V> {
     pub fn delayed_by(self, delay: Time) -> Self {
         self.arena.borrow_mut().set_delay(delay);
         self
+    }
+
+    /// Has the floor stay this far below the entries that are old enough, unless they are shed whatever their age.
+    pub(crate) fn with_margin(self, margin: Time) -> Self {
+        self.floor.iter().for_each(|it| it.borrow_mut().margin = margin);
+        self
+    }
+
+    /// Whether the key has an entry that is held for its age, in the index or with one of these expiries in the archive.
+    pub(crate) fn has_young<Q>(&mut self, key: &Q, expiries: RangeInclusive<Time>) -> bool
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.encode_key(key);
+        let mut arena = self.arena.borrow_mut();
+        let mut born = arena.get(&self.key).map_or(Time::MIN, |it| it.born);
+        if born < arena.cutoff().born && *expiries.start() <= arena.latest_archived() {
+            arena.visit_archived(&self.key, expiries, |it| born = born.max(it.born));
+        }
+        born >= arena.cutoff().born
     }
 
     /// What shows the entries of such a map to an inspection.

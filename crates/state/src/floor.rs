@@ -43,6 +43,8 @@ pub struct Floor {
     arena: Rc<RefCell<BlockStore>>,
     /// The offers that have not been taken.
     pub offers: Table<OfferKey, Offer>,
+    /// How far the floor stays below the offers that age has made due.
+    pub(crate) margin: Time,
     /// No offer becomes old enough until the cutoff's birth is above this.
     next_born: Time,
     /// None that is old enough is passed until the watermark is above this.
@@ -57,6 +59,7 @@ impl Floor {
         Self {
             arena,
             offers: Table::new(),
+            margin: 0,
             next_born: Time::MIN,
             next_expiry: Time::MIN,
             last_offer: None,
@@ -136,7 +139,7 @@ impl Floor {
         let (born, watermark) = (self.arena.borrow().cutoff().born, self.watermark());
         let may_be_due = born > self.next_born || watermark > self.next_expiry;
         if may_be_due && !self.arena.borrow().is_cutoff_early() {
-            self.take_offers(born, watermark);
+            self.take_offers(born, watermark, self.margin);
         }
     }
 
@@ -151,7 +154,7 @@ impl Floor {
     }
 
     /// Takes the offers of entries that were born and expire before these times.
-    fn take_offers(&mut self, born: Time, watermark: Time) {
+    fn take_offers(&mut self, born: Time, watermark: Time, margin: Time) {
         let mut arena = self.arena.borrow_mut();
         let (mut due, mut next_born, mut next_expiry) = (Vec::new(), Time::MAX, Time::MAX);
         self.offers.for_each(|key, &Offer { expiry, excess }| {
@@ -160,7 +163,7 @@ impl Floor {
             } else if expiry >= watermark {
                 next_expiry = next_expiry.min(expiry);
             } else {
-                arena.raise_floor(expiry.saturating_sub_unsigned(excess));
+                arena.raise_floor(expiry.saturating_sub_unsigned(excess).saturating_sub(margin));
                 due.push(key);
             }
         });
@@ -186,6 +189,7 @@ impl Shed for Floor {
 
     fn shed_before(&mut self, birth: Time, scope: ShedScope) {
         self.arena.borrow_mut().shed_before(birth);
-        self.take_offers(birth, self.watermark_for(scope));
+        let margin = if scope == ShedScope::All { 0 } else { self.margin };
+        self.take_offers(birth, self.watermark_for(scope), margin);
     }
 }

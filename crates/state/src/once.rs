@@ -63,6 +63,22 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
         Self { times: self.times.without_read_back() }
     }
 
+    /// Keeps each event until one that is `margin` later has passed the horizon too. A check with that tolerance then finds
+    /// too old only what is no later than an event beyond the horizon. The watermark must be `delay` past that event too.
+    #[doc(hidden)]
+    pub fn with_margin(self, margin: Time, delay: Time) -> Self {
+        Self { times: self.times.with_margin(margin).delayed_by(delay) }
+    }
+
+    /// Whether an event that [`Once::check_within`] has seen may still be within the horizon.
+    #[doc(hidden)]
+    pub fn is_within_horizon<Q>(&mut self, key: &Q, time: Time, tolerance: u64) -> bool
+    where
+        Q: Lookup<K> + ?Sized,
+    {
+        self.times.has_young(key, around(time, tolerance))
+    }
+
     /// See [`Expiring::on_demand`].
     pub fn on_demand(self) -> Self {
         Self { times: self.times.on_demand() }

@@ -103,16 +103,19 @@ impl<V: Version> Join<V> {
         let key = Packed::new(id)?;
         let found = self.find_any(&key);
         let times = self.times_of_charges(found.as_ref().map(|it| it.1));
-        let charges =
-            self.charges.as_mut().map(|it| it.remembered(&key, ALL_TIMES)).unwrap_or_default();
+        let forgotten = self.forgotten_through();
+        let charges = self.charges.as_mut().map_or(Vec::new(), |charges| {
+            // One that is kept only for the margin would not stop its impression from being refused.
+            let mut all = charges.remembered(&key, ALL_TIMES);
+            all.retain(|&(ts, _)| Some(ts) > forgotten || charges.is_within_horizon(&key, ts, 0));
+            all
+        });
         let charges =
             charges.into_iter().map(|(impression_ts, click_id)| Charge { click_id, impression_ts });
         let charges = Vec::from_iter(charges);
         let own = charges.iter().rfind(|it| times.contains(&it.impression_ts));
         let (waiting_count, waiting) = self.list_waiting(id);
         let dropped = self.dropped_through();
-        let forgotten =
-            self.charges.as_ref().map(|it| it.floor()).filter(|&it| it >= super::NONE_FORGOTTEN);
         let mut explanation = Explanation {
             impression_id: id.clone(),
             held: found.is_some(),

@@ -82,7 +82,7 @@ impl<V: Version> Join<V> {
     }
 
     /// Rule 1: the expiries of the impressions that match a click with this `ts`.
-    fn matching_expiries(&self, ts: Time) -> RangeInclusive<Time> {
+    pub(super) fn matching_expiries(&self, ts: Time) -> RangeInclusive<Time> {
         self.expiry(ts) - self.attribution..=self.expiry(ts).saturating_add(self.skew)
     }
 

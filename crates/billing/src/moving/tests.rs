@@ -8,6 +8,7 @@ use tagline_stream::{Definition, Job, JobSpec, Partitioner, Rehearsal, Scheduler
 use crate::events::{BulkEvent, Click, Id, Impression};
 use crate::grace::Grace;
 use crate::join::{Join, Limits};
+use crate::outcomes::Change;
 use crate::version::Version3;
 
 const PARTITIONS: u32 = 4;
@@ -37,7 +38,8 @@ fn join<const CHECKS: bool>(job: &mut Job) {
     };
     let (charges, unbilled) =
         both.process_movable(|state| Join::<Version3>::new(state, limits)).split();
-    let (charges, advertisers) = charges.map(|it| it.billable).branch(|it| it.advertiser.clone());
+    let billable = |it| if let Change::Match(it) = it { Some(it.billable) } else { None };
+    let (charges, advertisers) = charges.filter_map(billable).branch(|it| it.advertiser.clone());
     advertisers
         .key_by(Id::clone)
         .tumbling(MINUTE)

@@ -165,6 +165,12 @@ impl<T> Out<'_, T> {
         Birth(self.step.birth())
     }
 
+    /// All that was born before these has been handled, forwarded events too, and nothing that was born after them has.
+    #[doc(hidden)]
+    pub fn unsettled_births(&self) -> std::ops::RangeInclusive<Birth> {
+        Birth(self.step.age.settled)..=Birth(self.step.age.logged).max(self.birth())
+    }
+
     /// The [position](PositionTimers) of the record that is being handled, before the job's first shuffle. Unless
     /// the job has position timers, that of a forwarded event may be later.
     pub fn position(&self) -> Time {

@@ -1,0 +1,79 @@
+//! Rules 1 and 6: whether an impression may have been charged before, and so must be marked or refused.
+//!
+//! A copy may have a slightly later `ts` than the impression that was charged, and match the same click. So a charge is
+//! kept until the floor that refuses impressions is a *margin* above it: any copy is then either recognised or refused.
+
+use tagline_stream::{Novelty, Once, Packed, Time};
+
+use super::Join;
+use crate::events::Impression;
+use crate::version::Version;
+
+/// The floor of the charges when none has been forgotten. No `ts` is negative.
+pub(super) const NONE_FORGOTTEN: Time = -1;
+const MARGIN_FORMAT: u32 = 23;
+
+impl<V: Version> Join<V> {
+    /// Earlier versions remembered no charges. So the first time that this is called, all that they dropped or still
+    /// hold comes to count as forgotten, but for what was dated ahead. That is read, and its charges are remembered.
+    ///
+    /// It must be called before the join takes an event or an entry.
+    #[inline]
+    pub fn inherit_charges(&mut self) {
+        let offset = self.expiry_offset;
+        if let Some(charges) = self.charges.as_mut().filter(|it| it.floor() < NONE_FORGOTTEN) {
+            let latest = self.held.coming_floor();
+            let unread = self.held.visit_after(latest, |key, held, expiry| {
+                if held.is_charged() {
+                    charges.insert(&key, expiry - offset, latest.saturating_sub(offset));
+                }
+            });
+            // Workers of earlier formats add no margin to the floor.
+            let margin = if self.format.has(MARGIN_FORMAT) { self.margin } else { 0 };
+            let forgotten = unread.saturating_sub(offset);
+            let floor = forgotten.saturating_sub(margin).max(forgotten.min(0));
+            charges.raise_floor(floor.max(NONE_FORGOTTEN));
+        }
+    }
+
+    /// The latest `ts` of an impression whose charge, or that of a copy, may have been forgotten. Version 2 has none, nor
+    /// has a task that has yet to [inherit](Join::inherit_charges).
+    pub(super) fn forgotten_through(&self) -> Option<Time> {
+        let floor = self.charges.as_ref().map(Once::floor).filter(|&it| it >= NONE_FORGOTTEN)?;
+        Some(if floor == NONE_FORGOTTEN { floor } else { floor.saturating_add(self.margin) })
+    }
+
+    /// Judges an impression that repeats no young one. `old` is the expiry of an old one with its id, if the index has one.
+    #[inline]
+    pub(super) fn novelty(
+        &mut self,
+        key: &Packed,
+        impression: &Impression,
+        ts: Time,
+        old: Option<Time>,
+    ) -> Novelty {
+        if self.old_floors.cover(impression, self.expiry(ts)) {
+            return Novelty::TooOld;
+        } else if ts > self.latest_repeat() && old.is_none() {
+            return Novelty::New;
+        }
+        // Had it come before, the index would still have it.
+        let is_first = ts > self.latest_dropped() && Some(self.expiry(ts)) > old;
+        let is_too_old = !is_first && self.forgotten_through().is_none_or(|it| ts <= it);
+        let tolerance = self.tolerance();
+        let is_seen = self.charges.as_mut().is_some_and(|charges| {
+            charges.check_within(key, ts, tolerance) == Novelty::Seen
+                && (!is_too_old || charges.is_within_horizon(key, ts, tolerance))
+        });
+        match (is_seen, is_too_old) {
+            (true, _) => Novelty::Seen,
+            (false, true) => Novelty::TooOld,
+            (false, false) => Novelty::New,
+        }
+    }
+
+    /// Rule 1: how far an impression may be from one that was charged, and still count as charged.
+    pub(super) fn tolerance(&self) -> u64 {
+        (self.attribution + self.skew) as u64
+    }
+}
