@@ -23,7 +23,6 @@ A notice of a shortage now drops at least ten seconds of unpromised state. A six
 It makes a segment once in each hold, but no more often than every 30 s and no less than every four minutes. So with 60 s of attribution and 10 s of grace, its index has up to twice as many impressions, and `job explain` has 1,200 segments to read after a day.
 These figures are counted, and not timed.
 Each new instance also moves the kept impressions out of its memory, so a task that crashes every few milliseconds never comes to rest.
-A node whose disk is smaller than the others' fills up with them, and falls out of sync, since [one full disk causes no notice](one-full-disk-makes-billing-forget-its-charges.md). The case `optional-impressions-keep-the-smallest-disk-full` shows that.
-Its cure would be a milder notice, which costs only these impressions. A `horizon` of `attribution + grace` avoids all of these costs.
+A node whose disk was smaller than the others' filled up with them, which took [another fix](optional-impressions-keep-the-smallest-disk-full.md). A `horizon` of `attribution + grace` avoids all of these costs.
 
 **Limit.** A click is still lost if it is over a day late, or later than `attribution + grace` while disks are nearly full. Billing's version 2 has no archive, so it must be upgraded.

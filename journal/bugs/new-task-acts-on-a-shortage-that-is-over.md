@@ -13,4 +13,10 @@ It commits instead, so the next notice comes two rounds later if disks are still
 
 **Test.** `a_task_that_a_rescale_adds_gives_up_nothing_for_a_shortage_that_is_over` and `a_job_is_told_of_full_disks_only_while_it_runs`.
 
-**Limit.** A task whose worker was away during a shortage still obeys that shortage's notices when it comes back.
+**A second fix: a worker that was away.** Its tasks obeyed all notices of the shortage when it came back. A task cannot ask whether disks are still short, since its instances must agree.
+So from format 23 on, the ticker alone decides who gives up state (`metadata/src/shortages.rs`). A shortage starts with a roll call, at which every task commits. A notice then names the tasks that have committed behind that, and behind their last notice.
+To wait for all tasks instead would let one dead worker keep the disks full. The tests are `a_task_that_is_away_for_a_whole_shortage_is_told_to_give_up_nothing` and its neighbours, and `a_task_gives_up_nothing_for_notices_that_do_not_name_it`.
+
+**Cost.** The first state goes a commit and a sweep later than before. Each answer to a tick lists the holds of that shard's readers.
+
+**Limit.** A task that goes away in mid-shortage may find one notice that names it, and obeys that.

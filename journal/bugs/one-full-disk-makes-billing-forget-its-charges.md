@@ -11,4 +11,4 @@ What peers said before was not enough, since it does not tell a disk that is nea
 
 **Test.** `a_tick_tells_of_nearly_full_disks_only_if_commits_need_them`.
 
-**Cost.** Each message has one more byte. A node whose disk is smaller than the others' fills up, and is left behind until it is given room.
+**Cost.** Each message has one more byte. A node whose disk was smaller than the others' filled up, which took [another fix](optional-impressions-keep-the-smallest-disk-full.md).

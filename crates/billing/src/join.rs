@@ -424,6 +424,10 @@ impl<V: Version> Process for Join<V> {
         }
     }
 
+    fn on_one_replicas_shortage(&mut self, shortage: &mut Shortage) {
+        self.room.iter().for_each(|room| room.give_up_impressions(shortage, &mut self.held));
+    }
+
     fn on_chore(&mut self, id: &Id, out: &mut Out<'_, Outcome>) {
         self.release_and_rearm(id, out);
     }

@@ -21,6 +21,11 @@ impl RoomPolicy {
         Self { when_full, promised }
     }
 
+    /// Gives up only the impressions that are older than was promised, since those are worth less than a replica.
+    pub fn give_up_impressions(&self, shortage: &mut Shortage, impressions: &mut dyn Shed) {
+        shortage.shed_beyond(self.promised, impressions);
+    }
+
     /// Gives up the impressions and clicks that are older than was promised, and then such charges. Only if there are none, producers are refused and the user
     /// has chosen so, it drops the oldest of all the state. Either raises the floors, so nothing is charged twice.
     pub fn give_up(

@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldSince, Stamp};
+use crate::{FieldSince, HolderId, Stamp};
 
 /// The argument of [`Command::Tick`](crate::Command::Tick).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Tick<B> {
 }
 
 /// A shard's answer to a [`Tick`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticked {
     /// The tick's stamp, which is above that of every earlier record.
     pub stamp: Stamp,
@@ -39,6 +39,12 @@ pub struct Ticked {
     /// The furthest that any reader has released this space's ticks.
     #[serde(with = "FieldSince::<22>")]
     pub read_through: Stamp,
+    /// How far each reader has.
+    #[serde(with = "FieldSince::<23>")]
+    pub readers: Vec<(HolderId, Stamp)>,
+    /// Set if a majority has room, and the log has all but filled another voter's disk.
+    #[serde(with = "FieldSince::<23>")]
+    pub has_outgrown_a_voter: bool,
 }
 
 /// How short of room a shard's disks are.

@@ -27,6 +27,7 @@ mod shortages;
 pub mod status;
 pub mod stopped_jobs;
 mod survey_request;
+mod tick_note;
 pub mod ticker;
 mod viewer;
 mod worker_session;
@@ -47,8 +48,8 @@ pub use record_filter::RecordFilter;
 pub use record_text::{KeyAndValue, RecordText};
 pub use saved_file::SavedFile;
 pub use schema_request::*;
-pub use shortages::ShortageNotice;
 pub use survey_request::SurveyRequest;
+pub use tick_note::{Need, ShortageNotice, StoredNote, TickNote};
 pub use viewer::Viewer;
 pub use worker_session::WorkerSession;
 

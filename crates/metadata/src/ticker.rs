@@ -8,7 +8,7 @@
 //! Every tick is stamped above all ticks of the round before. So whatever was logged, on any shard,
 //! in the time that a tick counts comes before that tick in the total order.
 //!
-//! A tick may also tell the job that disks are [short of room](ShortageNotice).
+//! A tick may also tell the job that disks are [short of room](crate::ShortageNotice).
 //!
 //! The ticker keeps nothing. A new one goes on from the greatest reading that any shard has. Two that run
 //! at once each count from their own start, and tasks take the greater, so no time is counted twice.
@@ -22,7 +22,7 @@ use tagline_log::{Answer, Command, Failure, ShardId, Stamp, Tag, Tick, Ticked};
 
 use crate::protocol::encode;
 use crate::shortages::Shortages;
-use crate::{Access, Catalog, Job, JobId, ShortageNotice};
+use crate::{Access, Catalog, Job, JobId, StoredNote, TickNote};
 
 /// How often a driver calls [`Ticker::handle_tick`], and the time between a busy job's rounds.
 pub const PERIOD: Duration = Duration::from_secs(1);
@@ -51,8 +51,11 @@ pub struct Reading {
 
 impl Reading {
     /// The slice of a tick.
-    pub fn encode(self, notice: Option<ShortageNotice>) -> Bytes {
-        notice.map_or_else(|| encode(&self), |notice| encode(&(self, notice)))
+    pub fn encode(self, note: TickNote) -> Bytes {
+        match note == TickNote::default() {
+            true => encode(&self),
+            false => encode(&(self, StoredNote::from(note))),
+        }
     }
 }
 
@@ -106,7 +109,7 @@ struct Round {
     has_failed: bool,
     /// A partition takes no records while it moves.
     is_moving: bool,
-    notice: Option<ShortageNotice>,
+    note: TickNote,
 }
 
 impl Ticker {
@@ -168,8 +171,9 @@ impl Clock {
             self.homes_at_zero = homes;
         }
         // A job that is stopped would act on a notice long after the shortage.
-        let notice = job.running.then(|| self.shortages.start_round(self.stamp)).flatten();
-        self.round = Round { notice, ..Round::default() };
+        let shortage =
+            job.running.then(|| self.shortages.start_round(self.stamp, catalog.format())).flatten();
+        self.round = Round { note: TickNote { shortage }, ..Round::default() };
         for (_, what) in
             catalog.moves().filter(|(_, it)| inputs().any(|tag| it.tags.contains(&tag)))
         {
@@ -189,13 +193,13 @@ impl Clock {
 
     fn tick(&self, job: &Job, shard: ShardId) -> Tick<Bytes> {
         // A clock that stands still, as on a full disk, stores nothing.
-        let is_news = self.has_changed || self.round.notice.is_some();
+        let is_news = self.has_changed || self.round.note.shortage.is_some();
         let news = self.reading.filter(|_| is_news || !self.earlier.contains_key(&shard));
         Tick {
             space: job.ticks().space(),
             after: self.stamp,
             time_ms: news.map_or(0, |it| it.passed_ms),
-            data: news.map(|it| it.encode(self.round.notice)).unwrap_or_default(),
+            data: news.map(|it| it.encode(self.round.note.clone())).unwrap_or_default(),
         }
     }
 
@@ -219,7 +223,7 @@ impl Clock {
         };
         let has_input = self.has_happened(|it| it.intake.took_input_ms);
         let is_shedding = self.shortages.end_round(self.round.answers.values());
-        if self.round.has_failed && self.round.notice.is_some() {
+        if self.round.has_failed && self.round.note.shortage.is_some() {
             self.shortages.note_lost();
         }
         // If all producers are ahead of the log, it may well be the log's time that is wrong.

@@ -91,6 +91,7 @@ pub(super) struct Peer {
     pub epoch_ns: u64,
     pub space: DiskSpace,
     pub has_room: bool,
+    pub is_outgrown: bool,
     pub vitals: HealthReport,
     /// How many segments we have had to send to it again, and have not told it of.
     pub untold_losses: u8,
@@ -282,6 +283,15 @@ impl Context {
             && self.peers.get(&peer).is_some_and(|it| it.has_room)
     }
 
+    /// Whether the log has outgrown this node's disk, or lately a peer's.
+    pub fn is_outgrown(&self, node: NodeId) -> bool {
+        if node == self.me {
+            return self.store.has_outgrown_its_disk();
+        }
+        self.silence_ticks(node) <= GONE_TICKS
+            && self.peers.get(&node).is_some_and(|it| it.is_outgrown)
+    }
+
     pub fn send(&mut self, to: NodeId, route: Route, shard: ShardId, letter: PeerMessage) {
         self.send_contents(to, route, Contents::Letter(shard, letter));
     }
@@ -300,6 +310,7 @@ impl Context {
             wall_ns,
             space,
             has_room: self.topology.format() >= 23 && !self.store.is_running_out(),
+            is_outgrown: self.topology.format() >= 23 && self.store.has_outgrown_its_disk(),
             vitals,
             losses,
             lag_ms: self.health.round_trips.told(to),

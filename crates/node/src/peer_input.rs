@@ -37,12 +37,13 @@ impl Node {
             told_topology_tick = Some(cx.ticks);
             cx.send_contents(from, Route::Bulk, Contents::Topology(cx.topology.clone()));
         }
-        let Envelope { space, has_room, vitals, .. } = envelope;
+        let Envelope { space, has_room, is_outgrown, vitals, .. } = envelope;
         let heard_tick = cx.ticks;
         let peer = Peer {
             epoch_ns,
             space,
             has_room,
+            is_outgrown,
             vitals,
             untold_losses,
             heard_tick,

@@ -31,6 +31,8 @@ pub(super) struct FilePool {
     used_bytes: u64,
     /// What the store used plus what the disk had free, when that was last measured.
     capacity_bytes: u64,
+    /// The most that this has been since the store was opened.
+    peak_capacity_bytes: u64,
     /// Segments that nothing needs, kept to be written over.
     spares: BTreeSet<FileName>,
     /// The same for large tables, which only become tables again.
@@ -64,6 +66,7 @@ impl FilePool {
             extents,
             used_bytes,
             capacity_bytes,
+            peak_capacity_bytes: capacity_bytes,
             spares,
             spare_tables: BTreeSet::new(),
             spare_bytes: 0,
@@ -107,6 +110,12 @@ impl FilePool {
 
     pub fn is_within_half_the_margin(&self, config: &StoreConfig) -> bool {
         self.free_bytes(config) < config.low_space_bytes + self.margin_bytes(config) / 2
+    }
+
+    /// Whether other programs have taken over a quarter of the room that the store has been seen to have.
+    pub fn is_crowded_out(&self, config: &StoreConfig) -> bool {
+        let peak_bytes = self.peak_capacity_bytes.min(config.max_disk_bytes.unwrap_or(u64::MAX));
+        self.capacity_bytes < peak_bytes / 4 * 3
     }
 
     pub fn margin_bytes(&self, config: &StoreConfig) -> u64 {
@@ -276,6 +285,7 @@ impl FilePool {
     /// Takes a new measure of the disk, once a round, and dooms the spares that do not pay.
     pub fn handle_measured(&mut self, disk_free_bytes: u64, config: &StoreConfig) {
         self.capacity_bytes = self.used_bytes.saturating_add(disk_free_bytes);
+        self.peak_capacity_bytes = self.peak_capacity_bytes.max(self.capacity_bytes);
         self.demand *= 1.0 - 1.0 / SPARE_ROUNDS;
         if !self.wants_blank(config) {
             self.doom_blank();

@@ -211,6 +211,11 @@ impl Store {
         self.folder.is_within_half_the_margin(&self.config)
     }
 
+    /// Whether room is running out because of its own files, and not because of other programs'.
+    pub fn has_outgrown_its_disk(&self) -> bool {
+        self.is_running_out() && !self.folder.is_crowded_out(&self.config)
+    }
+
     /// Whether it is rewriting or removing files, which may free room.
     pub fn is_freeing_room(&self) -> bool {
         self.maintenance.is_rewriting || self.folder.next_doomed().is_some()

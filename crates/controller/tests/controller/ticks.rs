@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tagline_log::{Answer, Command, Failure, Fullness, Move, ShardId, Ticked};
 use tagline_metadata::protocol::decode;
 use tagline_metadata::ticker::{Reading, Ticker};
-use tagline_metadata::{Catalog, Change, Job, ShortageNotice};
+use tagline_metadata::{Catalog, Change, Job, StoredNote};
 
 use crate::world::{World, plan};
 
@@ -83,11 +83,11 @@ impl Scene {
             self.others.push(command);
             return Answer::Done;
         };
-        self.notices += usize::from(decode::<(Reading, ShortageNotice)>(&tick.data).is_some());
+        self.notices += usize::from(decode::<(Reading, StoredNote)>(&tick.data).is_some());
         self.stored.extend(decode::<Reading>(&tick.data).filter(|_| id == SHARDS[0]));
         let shard = self.shards.get_mut(&id).unwrap();
         shard.peak_ms = shard.peak_ms.max(tick.time_ms);
-        Answer::Ticked(*shard)
+        Answer::Ticked(shard.clone())
     }
 
     fn last(&self) -> Reading {

@@ -78,6 +78,10 @@ pub trait Process: 'static {
     /// The notice is a record of the log, so a replay gets it between the same events.
     fn on_shortage(&mut self, _shortage: &mut Shortage) {}
 
+    /// The same while a majority of the replicas has room, so that only one replica is at stake.
+    #[doc(hidden)]
+    fn on_one_replicas_shortage(&mut self, _shortage: &mut Shortage) {}
+
     /// Called at the end of each of its task's turns, which take up to some hundreds of events. No commit comes within a
     /// turn, so until now the process may hold events back in a plain field, to emit only the last of each key.
     ///
@@ -967,7 +971,10 @@ impl<P: Process> Operator for Running<P> {
     }
 
     fn shed(&mut self, step: &mut OperatorContext, shortage: &mut Shortage) {
-        self.process.on_shortage(shortage);
+        match shortage.need {
+            tagline_metadata::Need::OneVoter => self.process.on_one_replicas_shortage(shortage),
+            tagline_metadata::Need::Majority(_) => self.process.on_shortage(shortage),
+        }
         (self.upkeep.is_due, step.may_have_due) = (true, true);
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tagline_log::Fullness;
+use tagline_metadata::Need;
 use tagline_state::{Age, Shed, ShedScope, Time};
 
 use crate::watermark::millis;
@@ -18,19 +19,19 @@ const LEAST_UNPROMISED_MS: Time = 10_000;
 ///
 /// Each drops a small part of the state. If that was not enough, the next comes a few seconds later.
 pub struct Shortage {
-    fullness: Fullness,
+    pub(crate) need: Need,
     age: Age,
     pub(crate) has_shed: bool,
 }
 
 impl Shortage {
-    pub(crate) fn new(fullness: Fullness, age: Age) -> Self {
-        Self { fullness, age, has_shed: false }
+    pub(crate) fn new(need: Need, age: Age) -> Self {
+        Self { need, age, has_shed: false }
     }
 
     /// Whether producers are being refused. If not, they will be if the disks go on filling.
     pub fn is_full(&self) -> bool {
-        self.fullness == Fullness::Full
+        self.need == Need::Majority(Fullness::Full)
     }
 
     /// Drops the oldest of the entries that have been held for longer than `promised`, and that the watermark has

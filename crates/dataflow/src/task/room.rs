@@ -1,7 +1,6 @@
 //! What a task does about room in the log: it passes notices of a shortage on, and reports how far its state reaches.
 
-use tagline_log::Fullness;
-use tagline_metadata::Reach;
+use tagline_metadata::{Need, Reach};
 use tagline_state::{Changelog, Grace, Store, Time};
 
 use super::operator_chain::OperatorChain;
@@ -9,14 +8,10 @@ use crate::api::Shortage;
 use crate::graph::OperatorContext;
 
 /// Tells the operators of the first stage, whose lanes must be settled. Says whether any gave up state.
-pub(super) fn announce(
-    fullness: Fullness,
-    lanes: &[OperatorChain],
-    step: &mut OperatorContext,
-) -> bool {
+pub(super) fn announce(need: Need, lanes: &[OperatorChain], step: &mut OperatorContext) -> bool {
     let mut has_shed = false;
     for (index, lane) in lanes.iter().enumerate().take_while(|(_, lane)| lane.stage == 0) {
-        let mut shortage = Shortage::new(fullness, lane.age);
+        let mut shortage = Shortage::new(need, lane.age);
         lane.enter(index, step);
         lane.graph.operators.iter().for_each(|(_, it)| it.borrow_mut().shed(step, &mut shortage));
         has_shed |= shortage.has_shed;

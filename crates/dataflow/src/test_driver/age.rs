@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tagline_log::Fullness;
-use tagline_metadata::ShortageNotice;
+use tagline_log::{Fullness, HolderId};
 use tagline_metadata::ticker::Reading;
+use tagline_metadata::{ShortageNotice, TickNote};
 use tagline_state::encoding::take;
 
 use super::Rehearsal;
@@ -22,22 +22,31 @@ impl Rehearsal {
     ///
     /// It logs a tick, and does not run the job. State after a shuffle may need some seconds more.
     pub fn pass_age(&mut self, by: Duration) {
-        self.log_tick(by, None);
+        self.log_tick(by, TickNote::default());
     }
 
     /// Logs one notice that disks are short of room, for [`Process::on_shortage`](crate::api::Process::on_shortage).
     /// It does not run the job.
     pub fn announce_shortage(&mut self, fullness: Fullness) {
-        self.log_tick(Duration::ZERO, Some(ShortageNotice { fullness, after: self.stamp }));
+        self.log_tick(Duration::ZERO, ShortageNotice::for_all(fullness, self.stamp).into());
     }
 
-    fn log_tick(&mut self, by: Duration, notice: Option<ShortageNotice>) {
+    /// The names by which a notice addresses the job's tasks.
+    #[doc(hidden)]
+    pub fn holders(&self) -> Vec<HolderId> {
+        self.planned.job.tasks().map(|(task, _)| task.holder()).collect()
+    }
+
+    /// Logs a tick that adds so much age, and has this note. A notice's stamp is filled in.
+    #[doc(hidden)]
+    pub fn log_tick(&mut self, by: Duration, mut note: TickNote) {
+        note.shortage.iter_mut().for_each(|it| it.after = self.stamp);
         let tag = self.planned.job.ticks();
         let last = self.log.get(&tag).and_then(|tail| tail.slices.back());
         let reading = last.map(|tick| take::<Reading>(&mut &tick.data[..]).expect("it is a tick"));
         let before_ms = reading.map_or(0, |it| it.passed_ms);
         let passed_ms = millis(Duration::from_millis(before_ms).saturating_add(by)) as u64;
-        let data = Reading { passed_ms, bound_ms: passed_ms }.encode(notice);
+        let data = Reading { passed_ms, bound_ms: passed_ms }.encode(note);
         if self.reads_tables() || self.tracks_positions() {
             // Their waits are measured in stamps, which a real log takes from its clock.
             self.stamp = self.stamp.plus(by.min(LONGEST_WAIT).as_nanos() as u64);

@@ -18,6 +18,9 @@ pub struct Envelope {
     /// Whether its disk is not even nearly full.
     #[serde(with = "tagline_log::FieldSince::<23>")]
     pub(crate) has_room: bool,
+    /// Whether its disk is nearly full of the log's own files.
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    pub(crate) is_outgrown: bool,
     pub(crate) vitals: HealthReport,
     /// How many segments the sender has had to send to the receiver again since it last said.
     pub(crate) losses: u8,

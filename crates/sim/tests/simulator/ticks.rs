@@ -44,12 +44,18 @@ fn a_tick_tells_of_nearly_full_disks_only_if_commits_need_them() {
         let (leader, user) = (stage.leader(HOME).unwrap(), stage.user());
         let small = stage.nodes().filter(|&node| node == leader || !is_alone);
         small.for_each(|node| stage.disk(node).set_capacity(400 << 10));
-        let mut has_told = false;
+        let (mut has_told, mut has_outgrown_one) = (false, false);
         for time_ms in 2..400 {
             let record = stage.client(user).publish_as(true, &[((ORDERS, 1, 1000), None)])[0];
             stage.outcome(record);
-            has_told |= tick(&mut stage, time_ms).fullness.is_some();
+            let ticked = tick(&mut stage, time_ms);
+            has_told |= ticked.fullness.is_some();
+            has_outgrown_one |= ticked.has_outgrown_a_voter;
         }
+        assert!(
+            !(is_alone && has_outgrown_one),
+            "its disk was made smaller, as by another program"
+        );
         assert_eq!(has_told, !is_alone);
     }
 }

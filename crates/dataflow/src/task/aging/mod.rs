@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
+use tagline_metadata::ShortageNotice;
 use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, SharedStore, Table, Time};
 
@@ -44,6 +45,8 @@ pub(super) struct Aging {
     is_saved: bool,
     /// The first lane's age at the last commit.
     committed: Age,
+    /// Names the last notice of a shortage on which this instance has acted.
+    obeyed_after: Option<Stamp>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,9 +82,18 @@ impl Aging {
             announcers
                 .extend(sending.map(|lane| AgeAnnouncer::new(tag, number, lane, is_for_state)));
         }
-        let (ticks, tick_times, committed) = Default::default();
+        let (ticks, tick_times, committed, obeyed_after) = Default::default();
         let saved = Table::new();
-        Self { ticks, tick_times, senders, announcers, saved, is_saved: true, committed }
+        Self {
+            ticks,
+            tick_times,
+            senders,
+            announcers,
+            saved,
+            is_saved: true,
+            committed,
+            obeyed_after,
+        }
     }
 
     pub fn stores(&self) -> [SharedStore; 2] {
@@ -241,22 +253,33 @@ impl Task {
             return Ok(false);
         }
         self.time_quiet_partitions(feed, tick)?;
-        let fullness = self.aging.ticks.take(feed, tick)?;
+        let notice = self.aging.ticks.take(feed, tick)?;
         self.aging.tick_times.insert(feed, tick.mark.logged_ms as Time);
         self.lanes.end_quiet_partitions(feed, tick, &self.inputs);
         (self.aging.is_saved, self.lanes.reading) = (false, None);
         self.show_ticks();
-        // Every feed has the notice.
-        let is_first_feed = || self.inputs.partitions().all(|(_, other)| feed <= other);
-        if let Some(fullness) = fullness.filter(|_| is_first_feed()) {
-            // A stale notice is committed too, so that another follows if disks are still short.
-            self.commit_policy.is_wanted |= tick.mark.stamp <= self.aging.senders.stale_through()
-                || super::room::announce(fullness, &self.lanes, &mut self.step);
-            self.commit_policy.is_wanted |= self.changelog.compact(self.markers.end());
+        if let Some((notice, is_new)) = notice {
+            // Every feed has the notice.
+            let is_first = is_new && self.inputs.partitions().all(|(_, other)| feed <= other);
+            self.take_notice(&notice, tick.mark.stamp, is_first);
         }
         self.commit_policy.is_wanted |=
             self.lanes[0].age.logged - self.aging.committed.logged >= IDLE_COMMIT_MS;
         Ok(true)
+    }
+
+    /// Gives up state for the first copy of a notice. The ticker waits for a commit behind all its copies.
+    fn take_notice(&mut self, notice: &ShortageNotice, stamp: Stamp, is_first: bool) {
+        if is_first && notice.is_for(self.planned.id.holder()) {
+            // A stale notice is committed too, so that another follows if disks are still short.
+            let has_acted = stamp <= self.aging.senders.stale_through()
+                || super::room::announce(notice.need, &self.lanes, &mut self.step);
+            if has_acted | self.changelog.compact(self.markers.end()) {
+                self.aging.obeyed_after = Some(notice.after);
+            }
+        }
+        self.commit_policy.is_wanted |=
+            notice.is_roll_call || self.aging.obeyed_after == Some(notice.after);
     }
 
     /// Takes from a tick only how young the records after it are. It says nothing of how far the task has read.

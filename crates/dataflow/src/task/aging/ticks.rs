@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tagline_log::{Fullness, ShardId, Slice, Stamp, Tag};
-use tagline_metadata::ShortageNotice;
+use tagline_log::{ShardId, Slice, Stamp, Tag};
 use tagline_metadata::ticker::Reading;
+use tagline_metadata::{ShortageNotice, StoredNote, TickNote};
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{Age, Time};
 
@@ -28,24 +28,30 @@ pub(super) struct Ticks {
     last: BTreeMap<InputGroup, BTreeMap<ShardId, Passed>>,
 }
 
+/// What a tick says.
+pub(in crate::task) fn read_tick(tick: &Slice) -> Result<(Reading, TickNote), DecodeError> {
+    let mut data = &tick.data[..];
+    let reading = take(&mut data)?;
+    let note = (!data.is_empty()).then(|| take::<StoredNote>(&mut data)).transpose()?;
+    Ok((reading, note.map(TickNote::from).unwrap_or_default()))
+}
+
 impl Ticks {
-    /// Gives the tick's notice of a shortage, unless the feed has had that from another shard.
+    /// Gives the tick's notice of a shortage, and whether the feed has yet to have that from another shard.
     pub fn take(
         &mut self,
         feed: InputGroup,
         tick: &Slice,
-    ) -> Result<Option<Fullness>, DecodeError> {
-        let mut data = &tick.data[..];
-        let Reading { passed_ms, bound_ms } = take(&mut data)?;
-        let notice = (!data.is_empty()).then(|| take::<ShortageNotice>(&mut data)).transpose()?;
+    ) -> Result<Option<(ShortageNotice, bool)>, DecodeError> {
+        let (Reading { passed_ms, bound_ms }, TickNote { shortage: notice, .. }) = read_tick(tick)?;
         let mut earlier = self.last.get(&feed).into_iter().flat_map(BTreeMap::values);
-        let notice = notice.filter(|notice| earlier.all(|&(_, stamp)| stamp <= notice.after));
+        let is_new = notice.as_ref().is_some_and(|it| earlier.all(|&(_, stamp)| stamp <= it.after));
         let time = |ms| Time::try_from(ms).map_err(|_| DecodeError);
         let last = self.last.entry(feed).or_default().entry(tick.shard).or_default();
         *last = (last.0.max(time(passed_ms)?), last.1.max(tick.mark.stamp));
         // On a full disk the clock stands still. What comes next must yet be younger than what may now be dropped.
-        self.bound = self.bound.saturating_add(notice.is_some().into()).max(time(bound_ms)?);
-        Ok(notice.map(|it| it.fullness))
+        self.bound = self.bound.saturating_add(is_new.into()).max(time(bound_ms)?);
+        Ok(notice.map(|it| (it, is_new)))
     }
 
     pub fn raise_bound(&mut self, tick: &Slice) -> Result<(), DecodeError> {

@@ -23,6 +23,13 @@ pub(crate) fn report(
     }
     ticked.read_through = state.tags.furthest_hold(Tag::ticks(space));
     let store = &cx.store;
+    if state.format >= 23 {
+        let has_room =
+            |node| if node == cx.me { !store.is_running_out() } else { cx.has_room(node) };
+        ticked.readers = state.tags.holds(Tag::ticks(space)).to_vec();
+        ticked.has_outgrown_a_voter = state.members.is_quorum(has_room)
+            && state.members.voters.iter().any(|&node| cx.is_outgrown(node));
+    }
     ticked.fullness = match group {
         _ if state.members.is_quorum(|node| node != cx.me && cx.has_room(node)) => None,
         _ if store.is_running_out() && store.is_freeing_room() => None,
