@@ -103,6 +103,7 @@ impl<'a> Restore<'a> {
             let mut snapshot =
                 ShardSnapshot::decode(&snapshot.encode(), shard).expect("it is sound");
             snapshot.restart(&topology.shards[&shard], stamp, time_ms);
+            snapshot.note_restored_jobs(catalog.jobs.values().map(|it| it.ticks().space()));
             snapshots.insert(shard, snapshot);
         }
         let control = snapshots[&ShardId::CONTROL].encode();

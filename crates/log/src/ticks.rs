@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldSince, HolderId, Stamp};
+use crate::{FieldSince, HolderId, Stamp, Tag};
 
 /// The argument of [`Command::Tick`](crate::Command::Tick).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct Tick<B> {
     pub time_ms: u64,
     /// Its slice. If this is empty, nothing is stored.
     pub data: B,
+    /// The tags that [`Ticked::is_written_since_restore`] is to be about.
+    #[serde(with = "FieldSince::<23>")]
+    pub inputs: Vec<Tag>,
 }
 
 /// A shard's answer to a [`Tick`].
@@ -45,6 +48,9 @@ pub struct Ticked {
     /// Set if a majority has room, and the log has all but filled another voter's disk.
     #[serde(with = "FieldSince::<23>")]
     pub has_outgrown_a_voter: bool,
+    /// If the shard was restored from a backup that had the tick's job: whether any of the inputs has had a slice since.
+    #[serde(with = "FieldSince::<23>")]
+    pub is_written_since_restore: Option<bool>,
 }
 
 /// How short of room a shard's disks are.

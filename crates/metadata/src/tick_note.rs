@@ -42,6 +42,8 @@ impl ShortageNotice {
 pub struct TickNote {
     /// Set if the job is to hear of a shortage.
     pub shortage: Option<ShortageNotice>,
+    /// Set while the job has had no input since it was restored from a backup. It is never set before format 23.
+    pub awaits_input: bool,
 }
 
 /// How a note is stored. Format 22 has only the first two.
@@ -83,7 +85,7 @@ impl From<StoredNote> for TickNote {
 
 impl From<ShortageNotice> for TickNote {
     fn from(notice: ShortageNotice) -> Self {
-        Self { shortage: Some(notice) }
+        Self { shortage: Some(notice), awaits_input: false }
     }
 }
 

@@ -100,6 +100,8 @@ struct Clock {
     /// Where each partition was in the round before, for as long as the clock shows zero.
     homes_at_zero: Vec<ShardId>,
     shortages: Shortages,
+    /// Whether the job has had no input since a restore. It is none until the shards have said.
+    awaits_input: Option<bool>,
 }
 
 #[derive(Default)]
@@ -173,7 +175,10 @@ impl Clock {
         // A job that is stopped would act on a notice long after the shortage.
         let shortage =
             job.running.then(|| self.shortages.start_round(self.stamp, catalog.format())).flatten();
-        self.round = Round { note: TickNote { shortage }, ..Round::default() };
+        self.round = Round {
+            note: TickNote { shortage, awaits_input: self.awaits_input == Some(true) },
+            ..Round::default()
+        };
         for (_, what) in
             catalog.moves().filter(|(_, it)| inputs().any(|tag| it.tags.contains(&tag)))
         {
@@ -181,9 +186,12 @@ impl Clock {
             self.round.is_moving = true;
         }
         (self.round.unanswered, self.rounds) = (shards.len(), self.rounds + 1);
+        let is_asking = self.awaits_input != Some(false) && catalog.format() >= 23;
+        let asked = Vec::from_iter(inputs().filter(|_| is_asking));
         for shard in shards {
+            let tick = Tick { inputs: asked.clone(), ..self.tick(job, shard) };
             let call = |purpose| Call { shard, job: job.id, purpose };
-            calls.push_back((call(Purpose::Tick), Command::Tick(self.tick(job, shard))));
+            calls.push_back((call(Purpose::Tick), Command::Tick(tick)));
             if self.rounds % TRIM_ROUNDS == FIRST_TRIM_ROUND {
                 let purpose = Purpose::Hold(job.ticks(), self.stamp);
                 calls.push_back((call(purpose), holds(job, shard, catalog)));
@@ -200,6 +208,7 @@ impl Clock {
             after: self.stamp,
             time_ms: news.map_or(0, |it| it.passed_ms),
             data: news.map(|it| it.encode(self.round.note.clone())).unwrap_or_default(),
+            inputs: Vec::new(),
         }
     }
 
@@ -216,6 +225,10 @@ impl Clock {
     }
 
     fn end_round(&mut self) {
+        let is_written = self.round.answers.values().map(|it| it.is_written_since_restore).max();
+        if self.awaits_input != Some(false) && !self.round.has_failed {
+            self.awaits_input = Some(is_written == Some(Some(false)));
+        }
         let Some(reading) = self.reading else {
             let peak_ms = self.round.answers.values().map(|it| it.peak_ms).max();
             self.reading = peak_ms.filter(|_| !self.round.has_failed).map(|it| self.reading_at(it));

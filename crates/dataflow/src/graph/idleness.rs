@@ -3,6 +3,7 @@
 //! It follows from the job's ticks and their places among the records, so a task that reads them late or again
 //! decides alike. The watermark is the log's time as it was one timeout of *age* ago. Age stands still in an
 //! outage, so producers have the whole timeout afterwards to deliver what they could not before.
+//! After a restore the timeout starts with the job's first record, since the input that was lost has to be sent again.
 
 use serde::{Deserialize, Serialize};
 use tagline_state::{Table, Time};
@@ -42,6 +43,8 @@ pub struct Tick {
     /// The steady time of the tick's shard, or its logged time if no record can be behind that.
     pub time: Time,
     pub is_from_home: bool,
+    /// Whether old events are about to be sent again.
+    pub awaits_input: bool,
     /// The offset of the partition's next record.
     pub offset: u64,
     /// The tick takes its watermark no further than this.
@@ -55,7 +58,8 @@ impl Idleness {
     }
 
     pub fn take(&mut self, tick: Tick) {
-        let Tick { age, last_birth, next_birth, time, is_from_home, offset, limit } = tick;
+        let Tick { age, last_birth, next_birth, time, is_from_home, awaits_input, offset, limit } =
+            tick;
         let saved = self.saved.get(&()).map(|it| *it);
         let slack = if is_from_home { 0 } else { FOREIGN_TICK_MS };
         if age <= saved.map_or(0, |it| it.age).saturating_add(slack) {
@@ -70,12 +74,15 @@ impl Idleness {
         if quiet.offset != offset {
             (quiet.offset, quiet.since) = (offset, since);
         }
+        if awaits_input {
+            quiet.since = age;
+        }
         let then = age.saturating_sub(self.timeout);
         if quiet.next_lead.1 <= then {
             quiet.lead = if self.timeout == 0 { lead } else { quiet.next_lead.0 };
             quiet.next_lead = (lead, age);
         }
-        if quiet.since <= then {
+        if quiet.since <= then && !awaits_input {
             let time = then.saturating_add(quiet.lead.min(lead));
             quiet.watermark = quiet.watermark.max(time.saturating_sub(self.lateness).min(limit));
         }

@@ -4,10 +4,9 @@
 use std::time::Duration;
 
 use tagline_log::Slice;
-use tagline_metadata::ticker::Reading;
 use tagline_state::Time;
-use tagline_state::encoding::take;
 
+use super::aging::read_tick;
 use super::clock_jump::steady;
 use super::handover::{is_before_first_read, raise_partition};
 use super::inputs::Input;
@@ -112,13 +111,12 @@ impl Task {
         self.lanes.follow_log_clock(feed, (tick, is_believed), &self.inputs, &mut self.received);
         for (&tag, &(its_feed, input)) in &self.inputs.roles {
             if let Input::Source { lane, inlet } = input
-                && let SourceNode { idleness: Some(idleness), clock, .. } =
+                && let SourceNode { idleness: Some(idleness), clock, is_timed_by_log, .. } =
                     &mut self.lanes[lane].graph.inlets[inlet]
                 && its_feed == feed
                 && !is_before_first_read(&mut self.received, tag, tick)
             {
-                let (reading, furthest) =
-                    (take::<Reading>(&mut &tick.data[..])?, self.inputs.furthest(tag));
+                let ((reading, note), furthest) = (read_tick(tick)?, self.inputs.furthest(tag));
                 let is_from_home = furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard;
                 let follows_log = is_believed && is_from_home && idleness.timeout == 0;
                 idleness.take(Tick {
@@ -127,6 +125,7 @@ impl Task {
                     next_birth: Time::try_from(reading.bound_ms).unwrap_or(Time::MAX),
                     time: logged_or_steady(tick, follows_log),
                     is_from_home,
+                    awaits_input: note.awaits_input && !*is_timed_by_log,
                     offset: furthest.map_or(0, |(reached, _)| reached.offset),
                     limit: self.announcement_receiver.idle_limit(tag),
                 });

@@ -158,6 +158,9 @@ pub struct ShardState {
     /// Its uptime when its offsets last jumped, or zero if that was before format 22.
     #[serde(with = "FieldSince::<22>")]
     uptime_at_jump_ms: u64,
+    /// The space of each job's ticks when it was last restored from a backup, with the last stamp then.
+    #[serde(with = "FieldSince::<23>")]
+    restored_ticks: std::collections::BTreeMap<u32, Stamp>,
 }
 
 impl ShardState {
@@ -182,6 +185,7 @@ impl ShardState {
             digests: 0,
             seal_doubts: 0,
             uptime_at_jump_ms: 0,
+            restored_ticks: Default::default(),
             transactions: Transactions::default(),
             has_proposal_in_term: false,
             enforced: Enforced::default(),
@@ -256,7 +260,11 @@ impl ShardState {
         proposal: Proposal<&'a [u8]>,
         mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
+        let downtime_ms = self.clock.downtime_ms();
         self.clock.advance(proposal.clock, self.format);
+        if self.format >= 23 {
+            self.transactions.note_outage(self.clock.downtime_ms().saturating_sub(downtime_ms));
+        }
         self.has_proposal_in_term = true;
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
@@ -434,8 +442,8 @@ impl ShardState {
         data: &'a [u8],
         effects: &mut Effects<'a>,
     ) -> SliceMeta {
-        let (stamp, logged_ms, lead) =
-            (self.last_stamp, self.clock.logged_ms(), self.clock.lead(self.format));
+        let (stamp, logged_ms) = (self.last_stamp, self.clock.logged_ms());
+        let lead = self.transactions.lead(tag, self.clock.lead(self.format));
         let mark = SliceMeta {
             stamp,
             count,

@@ -149,6 +149,13 @@ impl ShardSnapshot {
         state.skip_offsets(placement.offset_floor);
     }
 
+    /// Notes the spaces of the ticks of the jobs that are being restored, once it has been [restarted](ShardSnapshot::restart).
+    pub fn note_restored_jobs(&mut self, spaces: impl Iterator<Item = u32>) {
+        if self.0.format >= 23 {
+            self.0.restored_ticks = spaces.map(|space| (space, self.0.last_stamp)).collect();
+        }
+    }
+
     /// Appends a record for `writer` that has one slice, and trims all that the tag had before.
     /// None if the writer was never fenced, or if the tag is held.
     pub fn replace_tag(&mut self, writer: WriterId, tag: Tag, data: Bytes) -> Option<Slice> {

@@ -21,6 +21,12 @@ impl ShardState {
             self.store(tag, 1, tick.time_ms, tick.data, effects);
         }
         let peak_ms = self.tags.describe(tag, self.shard).last.map_or(0, |last| last.peak_ms);
-        Ok(Ticked { stamp, peak_ms, uptime_ms: self.clock.uptime_ms(), ..Ticked::default() })
+        let last_stamp = |&tag: &Tag| self.tags.describe(tag, self.shard).last.map(|it| it.stamp);
+        let is_written_since_restore = self
+            .restored_ticks
+            .get(&tick.space)
+            .map(|&restored| tick.inputs.iter().filter_map(last_stamp).any(|it| it > restored));
+        let uptime_ms = self.clock.uptime_ms();
+        Ok(Ticked { stamp, peak_ms, uptime_ms, is_written_since_restore, ..Ticked::default() })
     }
 }

@@ -15,7 +15,13 @@ fn call(stage: &mut Stage, command: Command) -> Answer {
 }
 
 fn tick(stage: &mut Stage, time_ms: u64) -> Ticked {
-    let tick = Tick { space: TICKS.space(), after: Stamp::ZERO, time_ms, data: "tick".into() };
+    let tick = Tick {
+        space: TICKS.space(),
+        after: Stamp::ZERO,
+        time_ms,
+        data: "tick".into(),
+        inputs: Vec::new(),
+    };
     let Answer::Ticked(ticked) = call(stage, Command::Tick(tick)) else {
         panic!("the tick was not taken");
     };

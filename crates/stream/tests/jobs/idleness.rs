@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use tagline_metadata::TickNote;
 use tagline_stream::{Definition, Job, Rehearsal, Scheduler, Sink, Source, Time};
 
 use crate::rehearse;
@@ -42,6 +43,24 @@ fn quiet_partitions_follow_the_logs_clock_less_the_timeout_and_the_lateness() {
     assert_eq!(job.take::<Count>("out"), []);
     tick(&mut job, 17..=17);
     assert_eq!(job.take::<Count>("out"), [(0, 1)]);
+}
+
+#[test]
+fn after_a_restore_the_timeout_starts_with_the_jobs_first_record() {
+    let mut job = rehearse(timed_by_events, 3, 4);
+    tick(&mut job, 1..=1);
+    send(&mut job, 0, 900);
+    for second in 2..=60 {
+        job.set_log_time(1_000 * second);
+        job.log_tick(Duration::from_secs(1), TickNote { awaits_input: true, shortage: None });
+    }
+    for (partition, second) in (0..3).zip(61..) {
+        send(&mut job, partition, 1_000);
+        tick(&mut job, second..=second);
+    }
+    assert_eq!(job.take::<Count>("out"), []);
+    tick(&mut job, 64..=70);
+    assert_eq!(job.take::<Count>("out"), [(0, 4)]);
 }
 
 #[test]

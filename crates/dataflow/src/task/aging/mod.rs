@@ -31,6 +31,8 @@ use first_grace::FirstGrace;
 use senders::{AgeAnnouncer, Senders};
 use ticks::Ticks;
 
+pub(super) use ticks::read_tick;
+
 /// An idle task commits after this much age, so that the ticks that it has read can be trimmed.
 const IDLE_COMMIT_MS: Time = 300_000;
 

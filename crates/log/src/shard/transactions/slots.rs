@@ -75,6 +75,11 @@ impl Slots {
         self.slots.get(&id)
     }
 
+    /// Each transaction with each of its tags.
+    pub fn shares(&self) -> impl Iterator<Item = (TransactionId, Tag)> {
+        self.slots.iter().flat_map(|(&id, slot)| slot.shares.keys().map(move |&tag| (id, tag)))
+    }
+
     pub fn staged(&self, filter: &SlotFilter, tags: &Tags) -> Vec<StagedTag> {
         let slots = match filter {
             SlotFilter::Transaction(id) => self.slots.range(id..=id),
