@@ -1,5 +1,7 @@
 //! Reading topics that exist already: Avro and Protobuf, and fields under other names or inside others.
 
+use std::time::UNIX_EPOCH;
+
 use smallvec::{SmallVec, smallvec};
 use tagline_stream::schema::{Column, Decoder, MessagePath, Reading, Scratch};
 use tagline_stream::{FlatObject, Job, JsonField, LogClocks, Message, Source};
@@ -16,17 +18,21 @@ pub struct Mapping<const N: usize> {
     names: [&'static str; N],
     /// The path of each, and then those of any carried fields.
     paths: Vec<String>,
+    /// Whether a parameter names the field of `ts`. In JSON that may then be a time as `stream read` prints it.
+    is_time_named: bool,
 }
 
 impl<const N: usize> Mapping<N> {
     /// Follows the parameters `field.INPUT.NAME`.
     pub fn new(job: &mut Job, input: &str, names: [&'static str; N]) -> Self {
+        let mut is_time_named = false;
         let paths = names.map(|name| {
             let parameter = format!("field.{input}.{name}");
             let path = job.param_if_given(&parameter, Path(name.into()));
+            is_time_named |= name == "ts" && path.is_some();
             path.inspect(|_| job.adjustable(&parameter)).map_or(name.into(), |it| it.0)
         });
-        Self { names, paths: paths.into() }
+        Self { names, paths: paths.into(), is_time_named }
     }
 
     /// Reads a stream in any format. `usual` gives a quicker source for JSON that has the usual names.
@@ -35,7 +41,8 @@ impl<const N: usize> Mapping<N> {
         (stream, usual): (&str, fn(&str) -> Source<T>),
         decode: impl Fn([Field<'_>; N], &Message<'_>, LogClocks) -> Decoding<T> + Copy + 'static,
     ) -> Source<T> {
-        let (names, usual) = (self.names, (self.paths == self.names).then(|| usual(stream)));
+        let is_usual = self.paths == self.names && !self.is_time_named;
+        let (names, usual) = (self.names, is_usual.then(|| usual(stream)));
         self.read(stream, usual, move |values, message, clocks| {
             decode(read_fields(names, values), message, clocks)
         })
@@ -76,8 +83,18 @@ impl<const N: usize> Mapping<N> {
                 Reading::Plain
             })
         }));
-        let json =
-            json.unwrap_or_else(|| json_source(stream, self.paths, &columns, decode.clone()));
+        let (is_time_named, decode_json) = (self.is_time_named, decode.clone());
+        let json = json.unwrap_or_else(|| {
+            json_source(stream, self.paths, &columns, move |values, message, clocks| {
+                let Some(ts) = values[N - 2].filter(|_| is_time_named).and_then(printed_time)
+                else {
+                    return decode_json(values, message, clocks);
+                };
+                let mut values = Values::from_slice(values);
+                values[N - 2] = Some(JsonField::Whole(ts));
+                decode_json(&values, message, clocks)
+            })
+        });
         json.with_schema_field_list(columns, move |values, message, clocks| {
             if values[N - 2] == Some(JsonField::Whole(0)) {
                 return Err("ts is missing, or 0".into());
@@ -86,6 +103,19 @@ impl<const N: usize> Mapping<N> {
         })
         .without_key_schemas()
     }
+}
+
+/// The milliseconds of a time in UTC such as `2027-01-10T18:39:07.250Z`.
+#[inline]
+fn printed_time(field: JsonField<'_>) -> Option<u64> {
+    let text = match field {
+        JsonField::Text(text) => text,
+        JsonField::Json(text) => text.strip_prefix('"')?.strip_suffix('"')?,
+        JsonField::Whole(_) | JsonField::Object => return None,
+    };
+    // The parser ignores an offset that follows a fraction.
+    let time = humantime::parse_rfc3339_weak(text).ok().filter(|_| !text.contains('+'))?;
+    time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
 }
 
 /// Reads JSON by the paths of its fields.

@@ -163,6 +163,8 @@ fn define<V: Version, T: 'static>(
 
     // Rules 6 and 7: event time, and bad input. No charge waits after a jump of the clocks.
     let (bids, impressions, clicks, budgets) = sources::<V>(job, &carry);
+    // Rule 5: any bid that does come is still counted, if need be in a further row.
+    let bids = if option::<V, bool>(job, "no-bids") { bids.following_log_clock() } else { bids };
     let bids = job.read(bids.lateness(lateness).steady_until_believed());
     // Nobody waits for an impression, but its click will need it soon.
     let impressions = impressions.priority(Priority::Normal);

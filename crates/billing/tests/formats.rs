@@ -169,3 +169,44 @@ fn json_is_read_under_other_names_and_paths_also_from_columns() {
         assert_eq!(column(&mut job, "rejects", "stream"), ["taps"]);
     }
 }
+
+#[test]
+fn a_time_that_a_parameter_names_may_be_as_stream_read_prints_it() {
+    let pair =
+        |ts| json!({"impression_id": "i", "click_id": "c", "advertiser": "a", "cpc": 1, "ts": ts});
+    let named = [("field.impressions.ts", "ts"), ("field.clicks.ts", "ts")];
+    for (params, ts, charged) in [
+        (&named[..], "2027-01-15T08:00:00.250Z", vec![NOW + 250]),
+        (&named, "2027-01-15T08:00:00Z", vec![NOW]),
+        (&named, "2027-01-15T08:00:00", vec![NOW]),
+        (&named, "2027-01-15T08:00:00+01:00", vec![]),
+        (&named, "2027-01-15T08:00:00.250+01:00", vec![]),
+        (&named, "2027-01-15", vec![]),
+        (&[], "2027-01-15T08:00:00Z", vec![]),
+    ] {
+        let mut job = start(BILLING, params);
+        for stream in ["impressions", "clicks"] {
+            send(&mut job, stream, pair(ts).to_string().as_bytes());
+        }
+        assert_eq!(column(&mut job, "charges", "ts"), charged, "{ts}");
+        assert_eq!(job.take_records("rejects").len(), 2 - 2 * charged.len(), "{ts}");
+    }
+}
+
+#[test]
+fn a_job_that_is_told_of_no_bids_closes_its_windows_without_them() {
+    let mut job = start(BILLING, &[]);
+    job.set_log_time(NOW as i64 + 120_000);
+    for ts in [NOW, NOW + 120_000] {
+        let pair =
+            json!({"impression_id": ts, "click_id": "c", "advertiser": "a", "cpc": 1, "ts": ts});
+        for stream in ["impressions", "clicks"] {
+            send(&mut job, stream, pair.to_string().as_bytes());
+        }
+    }
+    job.pass_age(std::time::Duration::from_secs(1));
+    assert!(job.take_records("spend").is_empty());
+    job.upgrade_with(BILLING, &[("no-bids", "true")]).unwrap();
+    job.pass_age(std::time::Duration::from_secs(1));
+    assert_eq!(column(&mut job, "spend", "window_start"), [NOW]);
+}
