@@ -59,3 +59,6 @@ Billing would have to remember the charged impressions beyond their expiry, for 
 **Billing's version 3 does just that.** It [remembers its charges](../remembering-charges.md) for `horizon`, so only clocks that were ahead by more than that cost a charge.
 
 **The argument was checked** by a separate review, and holds. Both runs give every process the same input until the clocks are corrected, so some results must be given too early in one of them. Lowering watermarks afterwards would limit the harm to those, but would open windows that have been written.
+
+**Stopping the job when the clocks go back** was thought through, and not built. The watermark would be as far ahead when the job went on, so the events that waited would still be late.
+In SQL they are in the rejects now, from where they can be sent again. A stop would save none of them, and would also hold up every result that needs no event time.

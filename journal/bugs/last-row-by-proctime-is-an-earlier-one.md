@@ -49,6 +49,17 @@ None was built in the engine. The table has the seconds in which some row loses 
 - **Age** has the same gaps. A task that reads ahead also knows only an upper bound of a record's age.
 - **Stamps** cure the setback, but let any reader make one shard's rows win for an hour with no clock wrong.
 
+The steady time, which every record's mark has already, was modelled last (`scripts/proctime/steady.py`).
+
+| case | logged time, as now | steady time |
+| --- | --- | --- |
+| The clocks are an hour ahead for 100 s | 3,539 | 38 |
+| The same for ten minutes | 3,539 | 538 |
+| The same for two hours | 3,539 | 3,539 |
+| All clocks are right. After an hour's outage, one shard has a leader 5 s after the other | 0 | 3,601 |
+
+Each shard catches up by itself, so this order would trade a fault that takes wrong clocks for one that takes only an outage.
+
 So the fact must be stored with each record, beside its logged time, and be passed on to new shards. That changes the store's format, backups and the protocol, besides every row that is ranked or upserted.
 
 **Tests.** The four tests of a partition's order in `sql/tests/sql/ties.rs` failed before. The last test there is expected to fail.
