@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tagline_billing::BILLING;
-use tagline_metadata::{Need, ShortageNotice};
+use tagline_metadata::{Need, RoomNotice};
 use tagline_stream::Fullness::{self, Full, NearlyFull};
 use tagline_stream::{Budget, Memory, RescaleSpec, Sizes};
 
@@ -179,7 +179,7 @@ fn a_task_that_a_rescale_adds_gives_up_nothing_for_a_shortage_that_is_over() {
 }
 
 /// Logs 50 notices like this one.
-fn repeat(exchange: &mut Exchange, notice: ShortageNotice) {
+fn repeat(exchange: &mut Exchange, notice: RoomNotice) {
     for _ in 0..50 {
         exchange.job.log_tick(Duration::ZERO, notice.clone().into());
         exchange.job.run();
@@ -190,11 +190,8 @@ fn repeat(exchange: &mut Exchange, notice: ShortageNotice) {
 fn a_task_gives_up_nothing_for_notices_that_do_not_name_it() {
     let mut exchange = exchange("shorten");
     let shown = show_three(&mut exchange);
-    let for_all = ShortageNotice::for_all(Full, Default::default());
-    repeat(
-        &mut exchange,
-        ShortageNotice { tasks: Some(Vec::new()), is_roll_call: true, ..for_all },
-    );
+    let for_all = RoomNotice::for_all(Full, Default::default());
+    repeat(&mut exchange, RoomNotice { tasks: Some(Vec::new()), is_roll_call: true, ..for_all });
     shown.into_iter().for_each(|(id, ts)| exchange.click(id, ts));
     assert_eq!(exchange.settle(), ["charged"; 3]);
 }
@@ -206,7 +203,7 @@ fn one_nearly_full_replica_costs_only_the_impressions_beyond_the_grace() {
     assert_eq!(exchange.pair("charged", START), "charged");
     let shown = show_three(&mut exchange);
     let (mut notice, tasks) =
-        (ShortageNotice::for_all(Full, Default::default()), exchange.job.holders());
+        (RoomNotice::for_all(Full, Default::default()), exchange.job.holders());
     (notice.need, notice.tasks) = (Need::OneVoter, Some(tasks));
     repeat(&mut exchange, notice);
     shown.into_iter().for_each(|(id, ts)| exchange.click(id, ts));

@@ -49,7 +49,7 @@ pub use record_text::{KeyAndValue, RecordText};
 pub use saved_file::SavedFile;
 pub use schema_request::*;
 pub use survey_request::SurveyRequest;
-pub use tick_note::{Need, ShortageNotice, StoredNote, TickNote};
+pub use tick_note::{Need, RoomNotice, TickNote};
 pub use viewer::Viewer;
 pub use worker_session::WorkerSession;
 

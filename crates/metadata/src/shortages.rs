@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::{HolderId, Stamp, Ticked};
 
-use crate::{Need, ShortageNotice};
+use crate::{Need, RoomNotice};
 
 /// Disks must be short in so many rounds in a row. A replica that restarts seems full for a moment.
 const CONFIRMING_ROUNDS: u32 = 2;
@@ -25,7 +25,7 @@ const NAMING_FORMAT: u32 = 23;
 #[derive(Default)]
 pub(crate) struct Shortages {
     /// The last notice, until a task has committed behind it.
-    unread: Option<ShortageNotice>,
+    unread: Option<RoomNotice>,
     /// For how many rounds disks have been short since then, and how short at the least.
     spell: Option<(u32, Need)>,
     roll: Option<Roll>,
@@ -46,17 +46,17 @@ struct Roll {
 
 impl Shortages {
     /// The notice for a round whose ticks will be stamped above `after`, if one is due.
-    pub fn start_round(&mut self, after: Stamp, format: u32) -> Option<ShortageNotice> {
+    pub fn start_round(&mut self, after: Stamp, format: u32) -> Option<RoomNotice> {
         let (_, need) = self.spell.take_if(|&mut (rounds, _)| rounds >= CONFIRMING_ROUNDS)?;
         self.unread = match need {
             _ if format >= NAMING_FORMAT => Some(self.name_tasks(need, after)),
-            Need::Majority(fullness) => Some(ShortageNotice::for_all(fullness, after)),
+            Need::Majority(fullness) => Some(RoomNotice::for_all(fullness, after)),
             Need::OneVoter => None,
         };
         self.unread.clone()
     }
 
-    fn name_tasks(&mut self, need: Need, after: Stamp) -> ShortageNotice {
+    fn name_tasks(&mut self, need: Need, after: Stamp) -> RoomNotice {
         let last = self.roll.take();
         let tasks = Vec::from_iter(last.iter().flat_map(|it| &it.ready).copied());
         let same = last.filter(|it| it.need >= need);
@@ -66,7 +66,7 @@ impl Shortages {
         told_after.extend(tasks.iter().map(|&task| (task, after)));
         let ready = BTreeSet::new();
         self.roll = Some(Roll { need, called_after, told_after, ready, calm_rounds: 0 });
-        ShortageNotice { need, after, tasks: Some(tasks), is_roll_call }
+        RoomNotice { need, after, tasks: Some(tasks), is_roll_call }
     }
 
     /// Takes a round's answers. Says whether a task has acted on the last notice while disks are still short.
@@ -214,7 +214,7 @@ mod tests {
         let mut job = Job::default();
         let (_, [present, away]) = job.run(100, FULL, [1, AWAY]);
         assert!(present.len() > 20 && away.is_empty());
-        assert_eq!(job.run(100, None, [1, 1]).0, 0);
+        assert_eq!(job.run(100, None, [1, 1]).1[1], []);
     }
 
     #[test]

@@ -1,7 +1,11 @@
 //! What a [tick](crate::ticker) says besides its reading.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_log::{Fullness, HolderId, Stamp};
+
+use crate::protocol::{decode, encode};
+use crate::ticker::Reading;
 
 /// How short of room the log is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -14,7 +18,7 @@ pub enum Need {
 
 /// Says that the log is short of room. It is in all ticks of one round.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShortageNotice {
+pub struct RoomNotice {
     /// That of the fullest shard.
     pub need: Need,
     /// This round's ticks are stamped above this, and no earlier round's is.
@@ -25,7 +29,7 @@ pub struct ShortageNotice {
     pub is_roll_call: bool,
 }
 
-impl ShortageNotice {
+impl RoomNotice {
     /// One for all tasks, as format 22 has it.
     pub fn for_all(fullness: Fullness, after: Stamp) -> Self {
         Self { need: Need::Majority(fullness), after, tasks: None, is_roll_call: false }
@@ -41,50 +45,50 @@ impl ShortageNotice {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TickNote {
     /// Set if the job is to hear of a shortage.
-    pub shortage: Option<ShortageNotice>,
+    pub shortage: Option<RoomNotice>,
     /// Set while the job has had no input since it was restored from a backup. It is never set before format 23.
     pub awaits_input: bool,
 }
 
-/// How a note is stored. Format 22 has only the first two.
+/// The only note of format 22.
 #[derive(Serialize, Deserialize)]
-pub enum StoredNote {
-    /// A notice for all tasks, and the stamp that its round is above.
-    NearlyFull(Stamp),
-    /// The same for full disks.
-    Full(Stamp),
-    /// Any other note.
-    Whole(TickNote),
+struct ShortageNotice {
+    fullness: Fullness,
+    after: Stamp,
 }
 
-impl From<TickNote> for StoredNote {
-    fn from(note: TickNote) -> Self {
+/// Starts any other note. No [`Fullness`] is stored as this.
+const WHOLE_NOTE: u8 = 2;
+
+impl Reading {
+    /// The slice of a tick.
+    pub fn encode(self, note: &TickNote) -> Bytes {
         match note.shortage {
-            Some(ShortageNotice { need: Need::Majority(fullness), after, tasks: None, .. }) => {
-                if fullness == Fullness::Full {
-                    Self::Full(after)
-                } else {
-                    Self::NearlyFull(after)
-                }
+            None if !note.awaits_input => encode(&self),
+            Some(RoomNotice { need: Need::Majority(fullness), after, tasks: None, .. }) => {
+                encode(&(self, ShortageNotice { fullness, after }))
             }
-            _ => Self::Whole(note),
+            _ => encode(&(self, WHOLE_NOTE, note)),
         }
     }
-}
 
-impl From<StoredNote> for TickNote {
-    fn from(stored: StoredNote) -> Self {
-        let notice = match stored {
-            StoredNote::NearlyFull(after) => ShortageNotice::for_all(Fullness::NearlyFull, after),
-            StoredNote::Full(after) => ShortageNotice::for_all(Fullness::Full, after),
-            StoredNote::Whole(note) => return note,
+    /// What the slice of a tick says, if it is one.
+    pub fn decode(slice: &[u8]) -> Option<(Self, TickNote)> {
+        let (reading, rest) = tagline_log::format::take(slice).ok()?;
+        let note = match rest {
+            [] => TickNote::default(),
+            [WHOLE_NOTE, ..] => decode::<(Self, u8, TickNote)>(slice)?.2,
+            _ => {
+                let (_, ShortageNotice { fullness, after }): (Self, _) = decode(slice)?;
+                RoomNotice::for_all(fullness, after).into()
+            }
         };
-        notice.into()
+        Some((reading, note))
     }
 }
 
-impl From<ShortageNotice> for TickNote {
-    fn from(notice: ShortageNotice) -> Self {
+impl From<RoomNotice> for TickNote {
+    fn from(notice: RoomNotice) -> Self {
         Self { shortage: Some(notice), awaits_input: false }
     }
 }
@@ -92,15 +96,14 @@ impl From<ShortageNotice> for TickNote {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::encode;
-    use crate::ticker::Reading;
 
     #[test]
     fn a_notice_for_all_tasks_has_the_bytes_of_format_22() {
         for fullness in [Fullness::NearlyFull, Fullness::Full] {
             let (reading, after) = (Reading { passed_ms: 1, bound_ms: 2 }, Stamp(300));
-            let note = ShortageNotice::for_all(fullness, after).into();
-            assert_eq!(reading.encode(note), encode(&(reading, fullness, after)));
+            let note = RoomNotice::for_all(fullness, after).into();
+            assert_eq!(reading.encode(&note), encode(&(reading, fullness, after)));
+            assert_eq!(Reading::decode(&reading.encode(&note)), Some((reading, note)));
         }
     }
 }

@@ -8,7 +8,7 @@
 //! Every tick is stamped above all ticks of the round before. So whatever was logged, on any shard,
 //! in the time that a tick counts comes before that tick in the total order.
 //!
-//! A tick may also tell the job that disks are [short of room](crate::ShortageNotice).
+//! A tick may also tell the job that disks are [short of room](crate::RoomNotice).
 //!
 //! The ticker keeps nothing. A new one goes on from the greatest reading that any shard has. Two that run
 //! at once each count from their own start, and tasks take the greater, so no time is counted twice.
@@ -20,9 +20,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_log::{Answer, Command, Failure, ShardId, Stamp, Tag, Tick, Ticked};
 
-use crate::protocol::encode;
 use crate::shortages::Shortages;
-use crate::{Access, Catalog, Job, JobId, StoredNote, TickNote};
+use crate::{Access, Catalog, Job, JobId, TickNote};
 
 /// How often a driver calls [`Ticker::handle_tick`], and the time between a busy job's rounds.
 pub const PERIOD: Duration = Duration::from_secs(1);
@@ -47,16 +46,6 @@ pub struct Reading {
     pub passed_ms: u64,
     /// It had come no further than this when any record before the next tick was logged.
     pub bound_ms: u64,
-}
-
-impl Reading {
-    /// The slice of a tick.
-    pub fn encode(self, note: TickNote) -> Bytes {
-        match note == TickNote::default() {
-            true => encode(&self),
-            false => encode(&(self, StoredNote::from(note))),
-        }
-    }
 }
 
 /// Names a command of the ticker's, for its answer.
@@ -207,7 +196,7 @@ impl Clock {
             space: job.ticks().space(),
             after: self.stamp,
             time_ms: news.map_or(0, |it| it.passed_ms),
-            data: news.map(|it| it.encode(self.round.note.clone())).unwrap_or_default(),
+            data: news.map(|it| it.encode(&self.round.note)).unwrap_or_default(),
             inputs: Vec::new(),
         }
     }

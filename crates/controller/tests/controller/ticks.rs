@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tagline_log::{Answer, Command, Failure, Fullness, Move, ShardId, Ticked};
 use tagline_metadata::protocol::decode;
 use tagline_metadata::ticker::{Reading, Ticker};
-use tagline_metadata::{Catalog, Change, Job, StoredNote};
+use tagline_metadata::{Catalog, Change, Job};
 
 use crate::world::{World, plan};
 
@@ -83,7 +83,8 @@ impl Scene {
             self.others.push(command);
             return Answer::Done;
         };
-        self.notices += usize::from(decode::<(Reading, StoredNote)>(&tick.data).is_some());
+        self.notices +=
+            usize::from(Reading::decode(&tick.data).is_some_and(|it| it.1.shortage.is_some()));
         self.stored.extend(decode::<Reading>(&tick.data).filter(|_| id == SHARDS[0]));
         let shard = self.shards.get_mut(&id).unwrap();
         shard.peak_ms = shard.peak_ms.max(tick.time_ms);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tagline_log::{Fullness, HolderId};
 use tagline_metadata::ticker::Reading;
-use tagline_metadata::{ShortageNotice, TickNote};
+use tagline_metadata::{RoomNotice, TickNote};
 use tagline_state::encoding::take;
 
 use super::Rehearsal;
@@ -28,7 +28,7 @@ impl Rehearsal {
     /// Logs one notice that disks are short of room, for [`Process::on_shortage`](crate::api::Process::on_shortage).
     /// It does not run the job.
     pub fn announce_shortage(&mut self, fullness: Fullness) {
-        self.log_tick(Duration::ZERO, ShortageNotice::for_all(fullness, self.stamp).into());
+        self.log_tick(Duration::ZERO, RoomNotice::for_all(fullness, self.stamp).into());
     }
 
     /// The names by which a notice addresses the job's tasks.
@@ -46,7 +46,7 @@ impl Rehearsal {
         let reading = last.map(|tick| take::<Reading>(&mut &tick.data[..]).expect("it is a tick"));
         let before_ms = reading.map_or(0, |it| it.passed_ms);
         let passed_ms = millis(Duration::from_millis(before_ms).saturating_add(by)) as u64;
-        let data = Reading { passed_ms, bound_ms: passed_ms }.encode(note);
+        let data = Reading { passed_ms, bound_ms: passed_ms }.encode(&note);
         if self.reads_tables() || self.tracks_positions() {
             // Their waits are measured in stamps, which a real log takes from its clock.
             self.stamp = self.stamp.plus(by.min(LONGEST_WAIT).as_nanos() as u64);

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
-use tagline_metadata::ShortageNotice;
+use tagline_metadata::RoomNotice;
 use tagline_state::encoding::DecodeError;
 use tagline_state::{Age, SharedStore, Table, Time};
 
@@ -271,7 +271,7 @@ impl Task {
     }
 
     /// Gives up state for the first copy of a notice. The ticker waits for a commit behind all its copies.
-    fn take_notice(&mut self, notice: &ShortageNotice, stamp: Stamp, is_first: bool) {
+    fn take_notice(&mut self, notice: &RoomNotice, stamp: Stamp, is_first: bool) {
         if is_first && notice.is_for(self.planned.id.holder()) {
             // A stale notice is committed too, so that another follows if disks are still short.
             let has_acted = stamp <= self.aging.senders.stale_through()

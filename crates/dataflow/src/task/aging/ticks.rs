@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tagline_log::{ShardId, Slice, Stamp, Tag};
 use tagline_metadata::ticker::Reading;
-use tagline_metadata::{ShortageNotice, StoredNote, TickNote};
+use tagline_metadata::{RoomNotice, TickNote};
 use tagline_state::encoding::{DecodeError, take};
 use tagline_state::{Age, Time};
 
@@ -30,10 +30,7 @@ pub(super) struct Ticks {
 
 /// What a tick says.
 pub(in crate::task) fn read_tick(tick: &Slice) -> Result<(Reading, TickNote), DecodeError> {
-    let mut data = &tick.data[..];
-    let reading = take(&mut data)?;
-    let note = (!data.is_empty()).then(|| take::<StoredNote>(&mut data)).transpose()?;
-    Ok((reading, note.map(TickNote::from).unwrap_or_default()))
+    Reading::decode(&tick.data).ok_or(DecodeError)
 }
 
 impl Ticks {
@@ -42,7 +39,7 @@ impl Ticks {
         &mut self,
         feed: InputGroup,
         tick: &Slice,
-    ) -> Result<Option<(ShortageNotice, bool)>, DecodeError> {
+    ) -> Result<Option<(RoomNotice, bool)>, DecodeError> {
         let (Reading { passed_ms, bound_ms }, TickNote { shortage: notice, .. }) = read_tick(tick)?;
         let mut earlier = self.last.get(&feed).into_iter().flat_map(BTreeMap::values);
         let is_new = notice.as_ref().is_some_and(|it| earlier.all(|&(_, stamp)| stamp <= it.after));
