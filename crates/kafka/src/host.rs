@@ -6,7 +6,7 @@ use std::time::Duration;
 use tagline_log::net::local::LocalNode;
 use tagline_log::{Client, NodeId, NodeMemory, ShardId, Stamp};
 use tagline_metadata::protocol::JobLatency;
-use tagline_metadata::{Admin, AdminError, Catalog, ConfirmedCatalog};
+use tagline_metadata::{Admin, AdminError, Catalog, ConfirmedCatalog, SoughtStarts};
 use tagline_security::Authenticator;
 use tokio::sync::{broadcast, watch};
 
@@ -40,6 +40,8 @@ pub struct Host {
     pub logged_catalog: watch::Receiver<(Stamp, Catalog)>,
     /// Where workers' reports of late jobs arrive.
     pub job_latencies: broadcast::Sender<JobLatency>,
+    /// How it keeps the node's retention from the records that its consumers are about to read.
+    pub sought_starts: SoughtStarts,
     /// The way to change the catalog.
     pub admin: Admin,
     /// If there is one, clients must log in, and may do only what their rights allow.

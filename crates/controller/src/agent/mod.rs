@@ -29,7 +29,7 @@ use std::time::Duration;
 pub use self::requests::Helpers;
 use tagline_log::{Client, ClusterIdentity, NodeId, Role, ShardId, Stamp};
 use tagline_metadata::protocol::{JobLatency, NodeHeartbeat, Reply, Request};
-use tagline_metadata::{Admin, Catalog, Node, SavedFile};
+use tagline_metadata::{Admin, Catalog, Node, SavedFile, SoughtStarts};
 use tagline_server::Server;
 use tokio::sync::{broadcast, watch};
 use tokio::task::{JoinError, JoinSet};
@@ -50,6 +50,7 @@ pub struct Agent {
     routing: watch::Receiver<Catalog>,
     progress: watch::Receiver<catalog_follower::Progress>,
     job_latencies: broadcast::Sender<JobLatency>,
+    sought_starts: SoughtStarts,
     tasks: JoinSet<()>,
 }
 
@@ -136,9 +137,21 @@ impl Agent {
             leading.clone(),
         ));
         tasks.spawn(ticks::keep_time(client.clone(), catalog.clone(), leading.clone()));
-        tasks.spawn(retention::enforce(client.clone(), server.id(), catalog.clone(), leading));
+        let sought_starts = SoughtStarts::default();
+        tasks.spawn(retention::enforce(
+            client.clone(),
+            server.id(),
+            catalog.clone(),
+            leading,
+            sought_starts.clone(),
+        ));
         tasks.spawn(shape_log(server, client, catalog.clone()));
-        Self { catalog, routing, progress, job_latencies, tasks }
+        Self { catalog, routing, progress, job_latencies, sought_starts, tasks }
+    }
+
+    /// Where consumers keep this node's retention from the records that they are about to read.
+    pub fn sought_starts(&self) -> SoughtStarts {
+        self.sought_starts.clone()
     }
 
     /// Where workers' reports of late jobs are passed on.

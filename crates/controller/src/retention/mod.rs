@@ -24,8 +24,8 @@ use tagline_log::{
     Answer, CatalogPolicy, Command, Failure, NodeId, Operation, Query, ReplicaStatus, ShardId, Tag,
     TagInfo,
 };
-use tagline_metadata::Catalog;
 use tagline_metadata::protocol::{Reply, Request};
+use tagline_metadata::{Catalog, SoughtStarts};
 
 use round::{Delays, Floors, REMNANT_PAUSE, Round};
 use sizes::Usage;
@@ -52,6 +52,11 @@ pub trait Cluster {
 
     /// Puts a question to a node's agent.
     fn ask(&self, node: NodeId, request: &Request) -> impl Future<Output = Option<Reply>>;
+
+    /// The records that this node's consumers are about to read, if it has any consumers.
+    fn sought_starts(&self) -> Option<&SoughtStarts> {
+        None
+    }
 }
 
 /// Applies retention to one shard, for as long as this node leads it.
@@ -132,6 +137,9 @@ impl Trimmer {
         if now >= self.announcements_due {
             self.announcements_due = now + LONGEST_PAUSE;
             round.trim_announcements(&tags).await?;
+        }
+        if cluster.sought_starts().is_some_and(|it| it.is_sparing(shard)) {
+            return Ok(Duration::ZERO);
         }
         let longest =
             if self.usage.earlier_firsts.is_empty() { LONGEST_PAUSE } else { REMNANT_PAUSE };

@@ -5,7 +5,7 @@ mod arrivals;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use tagline_log::{
@@ -103,6 +103,7 @@ impl<C: Cluster> Round<'_, C> {
                     Ok(None) if self.may_have_survivors(info) => {
                         trims.extend(self.trim_by_age(info))
                     }
+                    Ok(None) => trims.extend(self.trim_deleted(info)),
                     Ok(partition) => partitions.extend(partition),
                     Err(_) => trims.extend(self.trim_by_age(info)),
                 }
@@ -156,6 +157,10 @@ impl<C: Cluster> Round<'_, C> {
         }
         *delays = failed;
         trims.retain(|(tag, ..)| !delays.contains_key(tag));
+        let _gate = match self.cluster.sought_starts().filter(|_| !trims.is_empty()) {
+            Some(starts) => Some(starts.spare(self.shard, tags, &mut trims, Instant::now()).await),
+            None => None,
+        };
         trims.extend(remnants);
         trims.extend(tags.iter().filter_map(|info| self.trim_abandoned(info)));
         for some in trims.chunks(MAX_OPERATION_TAGS) {
@@ -197,6 +202,13 @@ impl<C: Cluster> Round<'_, C> {
         let stream = self.stream_of(info.tag).filter(|it| it.cleanup.deletes())?;
         let end = self.expired[&stream.retention.ms?].min(info.last?.stamp);
         Some((info.tag, self.allowed_end(stream, info, end)?, 0))
+    }
+
+    /// The trim for a partition whose first offset has been raised beyond all of its slices.
+    fn trim_deleted(&self, info: &TagInfo) -> Option<Trim> {
+        let last = info.last.filter(|it| it.end_offset() <= info.expired_below)?;
+        let end = self.allowed_end(self.stream_of(info.tag)?, info, last.stamp)?;
+        Some((info.tag, end, if end == last.stamp { last.end_offset() } else { 0 }))
     }
 
     async fn seek(&self, tag: Tag, seek: Seek) -> Result<Option<SliceMeta>, Failure> {

@@ -85,6 +85,7 @@ async fn delete(
             .filter(|&it| it <= info.end_offset())
             .ok_or(OffsetOutOfRange)?,
     };
+    broker.host.sought_starts.revoke(tag);
     let last = info.last.unwrap_or_default();
     let kept =
         client.seek(tag.anchor(), tag, Seek::Offset(offset)).await.or(Err(NotLeaderOrFollower))?;

@@ -6,6 +6,7 @@
 //! Clients compare their positions with the ends, and a position only moves by records.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt};
 use kafka_protocol::ResponseError::{self, InvalidRequest, NotLeaderOrFollower};
@@ -40,12 +41,22 @@ pub async fn serve(call: &RequestContext<'_>, request: ListOffsetsRequest) -> Li
             questions.push((tag, partition.timestamp));
         }
     }
+    let is_start = |timestamp| matches!(timestamp, EARLIEST | EARLIEST_LOCAL);
+    let starts = questions.iter().filter(|it| is_start(it.1)).filter_map(|it| it.0.ok());
+    let starts = BTreeSet::from_iter(starts.map(|tag| (call.broker.home(tag), tag)));
+    call.caller.seeker.begin(&Vec::from_iter(starts), Instant::now()).await;
     let infos =
         describe(call.broker, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
     // A search is large, so each is made only when its turn comes.
     let searches = questions.into_iter().map(|(tag, timestamp)| {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
-        async move { find(call.broker, info?, timestamp).await }
+        async move {
+            let found = async { find(call.broker, info?, timestamp).await }.await;
+            if let Some(tag) = tag.ok().filter(|_| is_start(timestamp)) {
+                call.caller.seeker.note_told(tag, found.ok().map(|it| it.0 as u64));
+            }
+            found
+        }
     });
     let found = futures::stream::iter(searches).buffered(CONCURRENT_SEARCHES);
     let mut found = found.collect::<Vec<_>>().await.into_iter();

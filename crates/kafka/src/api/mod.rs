@@ -66,7 +66,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, Str
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tagline_log::ConnectionPermit;
-use tagline_metadata::{AdminError, ConfirmedCatalog};
+use tagline_metadata::{AdminError, ConfirmedCatalog, Seeker};
 use tagline_security::Login;
 use tokio::sync::{Notify, OnceCell, oneshot};
 
@@ -126,6 +126,7 @@ pub struct ClientContext<'a> {
     /// Notified when a partition that it has fetched grows.
     news: Arc<Notify>,
     fetch_session: Mutex<Option<fetch::Session>>,
+    seeker: Seeker,
     /// See [`Self::request_bytes`].
     request_bytes: AtomicUsize,
     epoch_checks: Mutex<offset_for_leader_epoch::EpochChecks>,
@@ -165,6 +166,7 @@ impl<'a> ClientContext<'a> {
             login,
             library: library.into(),
             is_veteran: AtomicBool::default(),
+            seeker: broker.host.sought_starts.seeker(),
             epoch_checks: Mutex::default(),
             may_be_librdkafka: AtomicBool::default(),
             may_wait_for_nagle: AtomicBool::default(),

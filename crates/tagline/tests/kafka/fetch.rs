@@ -219,6 +219,27 @@ fn retention_by_size_and_then_by_time_moves_the_earliest_offset() {
 }
 
 #[test]
+fn a_consumer_that_was_just_told_the_beginning_can_read_it_although_retention_moves_on() {
+    for limit in [["--partition-bytes", "1"], ["--retention", "1ms"]] {
+        let cluster = Cluster::start(&["--partitions", "1"]);
+        let (mut seeker, mut other) = (cluster.leader(), cluster.leader());
+        ["a", "b", "c"].into_iter().for_each(|it| _ = other.produce(batch(&[it], None)).unwrap());
+        assert_eq!(seeker.list_offset(EARLIEST), Ok(0));
+        cluster.cli().run(&[&["stream", "alter", TOPIC][..], &limit].concat()).unwrap();
+        until(|| Ok(other.fetch(0) == Err(OffsetOutOfRange)));
+        assert_eq!(seeker.fetch(0), Ok((rows(0, &["a", "b", "c"]), 3)), "{limit:?}");
+
+        let describe = || cluster.cli().run(&["stream", "describe", TOPIC, "--json"]).unwrap();
+        let bytes = || {
+            serde_json::from_str::<serde_json::Value>(&describe()).unwrap()["offsets"][0]["bytes"]
+                .as_u64()
+        };
+        until(|| Ok(bytes().unwrap() <= batch(&["c"], None).len() as u64));
+        until(|| Ok(seeker.fetch(0) == Err(OffsetOutOfRange)));
+    }
+}
+
+#[test]
 fn a_topic_that_is_created_again_has_neither_old_records_nor_old_commits() {
     let cluster = Cluster::start(&[]);
     let mut wire = cluster.leader();

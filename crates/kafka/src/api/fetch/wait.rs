@@ -4,7 +4,7 @@
 //! "there is nothing new" and "that offset is out of range" are said only once the shard's true
 //! leader has agreed. So are records served, if a deletion may have been answered since it was last asked.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kafka_protocol::ResponseError::{NotLeaderOrFollower, OffsetOutOfRange};
 use tagline_log::{ShardId, Tag};
@@ -22,7 +22,9 @@ pub async fn until_ready(
     min_bytes: usize,
     max_wait: Duration,
 ) {
-    let (broker, news) = (call.broker, &call.caller.news);
+    let (broker, news, seeker) = (call.broker, &call.caller.news, &call.caller.seeker);
+    let offsets = wants.iter().filter_map(|want| Some((want.tag.ok()?, want.offset)));
+    seeker.note_fetch(offsets, Instant::now());
     let mut leading = broker.host.leading.clone();
     let mut time_up = std::pin::pin!(sleep(max_wait));
     let mut is_time_up = min_bytes == 0;
@@ -34,7 +36,10 @@ pub async fn until_ready(
                 match want.tag {
                     Ok(tag) if led.contains_key(&catalog.home(tag)) => {
                         want.standing = tails.watch(tag, want.offset, news);
-                        if want.standing.is_some_and(|it| want.offset < it.expired_end) {
+                        if let Some(start) = want.standing.map(|it| it.expired_end)
+                            && want.offset < start
+                            && !seeker.may_read_expired(tag, want.offset, start, Instant::now())
+                        {
                             want.tag = Err(OffsetOutOfRange);
                         }
                     }

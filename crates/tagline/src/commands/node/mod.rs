@@ -197,6 +197,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         successors,
         catalog,
         job_latencies: agent.job_latencies(),
+        sought_starts: agent.sought_starts(),
         logged_catalog: agent.logged_catalog(),
         admin: admin.clone(),
         gatekeeper,
