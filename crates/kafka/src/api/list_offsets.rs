@@ -19,6 +19,7 @@ use tagline_log::{Tag, TagInfo};
 
 use super::{RequestContext, code_of};
 use crate::broker::{Broker, tag_of};
+use crate::compat::streams_state::asks_for_changelog;
 use crate::partitions::{ask_in_lots, log_start};
 
 const LATEST: i64 = -1;
@@ -33,12 +34,14 @@ const UNKNOWN: i64 = -1;
 const CONCURRENT_SEARCHES: usize = 32;
 
 pub async fn serve(call: &RequestContext<'_>, request: ListOffsetsRequest) -> ListOffsetsResponse {
+    let (library, client_id) = (*call.caller.library.lock(), call.header.client_id.as_deref());
     let mut questions = Vec::new();
     for topic in &request.topics {
         let stream = call.caller.visible_stream(&topic.name);
+        let is_changelog = asks_for_changelog(library, client_id.unwrap_or_default(), &topic.name);
         for partition in &topic.partitions {
             let tag = tag_of(&stream, partition.partition_index);
-            questions.push((tag, partition.timestamp));
+            questions.push((tag, partition.timestamp, is_changelog));
         }
     }
     let is_start = |timestamp| matches!(timestamp, EARLIEST | EARLIEST_LOCAL);
@@ -46,11 +49,14 @@ pub async fn serve(call: &RequestContext<'_>, request: ListOffsetsRequest) -> Li
     let starts = BTreeSet::from_iter(starts.map(|tag| (call.broker.home(tag), tag)));
     call.caller.seeker.begin(&Vec::from_iter(starts), Instant::now()).await;
     let infos =
-        describe(call.broker, questions.iter().filter_map(|(tag, _)| tag.ok()).collect()).await;
+        describe(call.broker, questions.iter().filter_map(|(tag, ..)| tag.ok()).collect()).await;
     // A search is large, so each is made only when its turn comes.
-    let searches = questions.into_iter().map(|(tag, timestamp)| {
+    let searches = questions.into_iter().map(|(tag, timestamp, is_changelog)| {
         let info = tag.and_then(|tag| infos.get(&tag).ok_or(NotLeaderOrFollower));
         async move {
+            if is_changelog && timestamp == LATEST {
+                return Ok((info?.end_offset() as i64, UNKNOWN));
+            }
             let found = async { find(call.broker, info?, timestamp).await }.await;
             if let Some(tag) = tag.ok().filter(|_| is_start(timestamp)) {
                 call.caller.seeker.note_told(tag, found.ok().map(|it| it.0 as u64));

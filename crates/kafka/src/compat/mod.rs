@@ -8,6 +8,7 @@ pub(crate) mod midway_starts;
 pub(crate) mod misrouted_clients;
 mod sender;
 pub(crate) mod sequence_errors;
+pub(crate) mod streams_state;
 
 pub(crate) use batch_answer::{BatchAnswer, BatchSequence};
 pub(crate) use library::{CLIENT_WINDOW, Library};

@@ -22,6 +22,7 @@ mod partition_model;
 mod produce;
 mod renumbering;
 mod resource_limits;
+mod streams_state;
 mod transactions;
 mod undecodable;
 mod versions;

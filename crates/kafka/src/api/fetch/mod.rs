@@ -2,6 +2,7 @@
 //!
 //! Only committed records exist here, so both isolation levels read alike.
 
+mod changelogs;
 mod encode;
 mod gather;
 mod session;
@@ -19,6 +20,7 @@ use uuid::Uuid;
 
 use super::{ClientContext, RequestContext, code_of, leader_hints, millis};
 use crate::broker::Found;
+use crate::compat::streams_state::restores_stores;
 use crate::error::CloseReason;
 use crate::partitions::OffsetStatus;
 use crate::rope::Rope;
@@ -82,6 +84,9 @@ pub async fn serve(call: &RequestContext<'_>, request: FetchRequest) -> Result<R
     wait::until_ready(call, &mut session.wants, min_bytes, max_wait).await;
     let library = *call.caller.library.lock();
     gather::records(call.broker, &mut session, max_bytes, library).await;
+    if restores_stores(library, call.header.client_id.as_deref().unwrap_or_default()) {
+        Box::pin(changelogs::mind_gaps(call.broker, &mut session.wants)).await;
+    }
     let has_nothing = session.wants.iter().all(|it| it.tag.is_ok() && it.records.is_empty());
     if has_nothing && session.wants.iter().any(|it| it.is_past_last_record) {
         tokio::time::sleep_until(deadline).await;
