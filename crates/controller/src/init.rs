@@ -53,7 +53,8 @@ pub fn next_step(answers: &Answers, id: ClusterId) -> InitStep {
         match (&founder.folder, founder.founding.as_ref().and_then(|it| it.cluster_id)) {
             (_, Some(id)) => {
                 return refuse(&format!(
-                    "has --cluster-id {id}, so its cluster exists already. Is its disk mounted?"
+                    "has --cluster-id {id} or remembers that id, so its cluster exists already. Is its disk \
+                     mounted? Its log says more"
                 ));
             }
             _ if founder.node != node || founder.founding.as_ref() != Some(wanted) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
 use tagline_log::{Client, Failure, NodeId};
@@ -18,12 +18,26 @@ struct Machines {
     running: BTreeMap<String, Child>,
     first_port: u16,
     home: TempDir,
+    /// It is on another file system than the nodes' folders.
+    root_disk: TempDir,
 }
 
 impl Machines {
     fn new() -> Self {
         let (first_port, home) = (free_ports(4).unwrap(), TempDir::new().unwrap());
-        Self { running: BTreeMap::new(), first_port, home }
+        let root_disk = TempDir::new_in("/dev/shm").unwrap();
+        Self { running: BTreeMap::new(), first_port, home, root_disk }
+    }
+
+    /// Has each node's folder of the set `data` be its own in `volume`.
+    fn mount(&mut self, volume: &Path) {
+        self.kill_nodes();
+        for node in NODES {
+            let (link, target) = (self.folder(node, "data"), volume.join(format!("data-{node}")));
+            fs::create_dir_all(&target).unwrap();
+            drop(fs::remove_file(&link));
+            std::os::unix::fs::symlink(target, link).unwrap();
+        }
     }
 
     fn address(&self, node: u16) -> String {
@@ -41,7 +55,9 @@ impl Machines {
     fn spawn(&mut self, name: &str, arguments: &str) {
         self.kill(name);
         let log = File::create(self.home.path().join(name)).unwrap();
-        let child = Command::new(TAGLINE).args(arguments.split_whitespace()).stderr(log).spawn();
+        let mut command = Command::new(TAGLINE);
+        command.env("XDG_STATE_HOME", self.root_disk.path());
+        let child = command.args(arguments.split_whitespace()).stderr(log).spawn();
         self.running.insert(name.into(), child.unwrap());
     }
 
@@ -388,4 +404,39 @@ async fn a_node_that_starts_before_its_peers_shows_its_status_and_takes_part_onc
     machines.kill("2");
     machines.write_hundred();
     assert_eq!(machines.count_records().await, 200);
+}
+
+#[tokio::test]
+async fn nodes_whose_folders_are_on_another_file_system_insist_on_their_cluster_unasked() {
+    let (mut machines, volume) =
+        (Machines::new(), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let [bare, foreign] = ["bare", "foreign"].map(|it| machines.root_disk.path().join(it));
+    machines.mount(&foreign);
+    machines.start_all("data").await;
+    machines.mount(volume.path());
+    let id = machines.start_all("data").await;
+    machines.create_stream_of_hundred();
+
+    machines.mount(&bare);
+    NODES.into_iter().for_each(|node| machines.start(node, "data", ""));
+    let refusal = machines.init().expect_err("a second cluster was created").to_string();
+    assert!(refusal.contains(&id), "{refusal}");
+
+    machines.mount(&foreign);
+    for node in NODES {
+        machines.start(node, "data", "");
+        let log = machines.await_log(&node.to_string(), "error: ").await;
+        assert!(log.contains("insists on that cluster"), "{log}");
+    }
+
+    machines.mount(volume.path());
+    assert_eq!(machines.start_all("data").await, id);
+    assert_eq!(machines.count_records().await, 100);
+
+    machines.mount(&volume.path().join("emptied"));
+    assert_ne!(
+        machines.start_all("data").await,
+        id,
+        "folders that were emptied on purpose are new"
+    );
 }

@@ -1,5 +1,6 @@
 //! `tagline node`: one log node, with its agent. After SIGTERM it hands over what it leads.
 
+mod last_cluster;
 pub(crate) mod startup;
 
 use std::fs::{self, Permissions};
@@ -25,6 +26,7 @@ use tagline_store::StoreConfig;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
+use last_cluster::LastCluster;
 use startup::{Found, check_address, find_cluster};
 
 /// How many questions may wait for the Kafka broker, and for the schema registry.
@@ -103,11 +105,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let membership = args.tls.as_deref().map(Membership::load).transpose()?;
     check_exposure(&args.listen, membership.is_some(), args.insecure)?;
     let (id, node) = (NodeId(args.id), args.describe()?);
-    let (startup, store) = (args.startup(&node)?, args.store());
+    let (mut startup, store) = (args.startup(&node)?, args.store());
+    let last_cluster = LastCluster::of(&args.dir);
+    let required =
+        last_cluster.as_ref().filter(|_| startup.id.is_none()).and_then(LastCluster::required);
+    if let Some((id, reason)) = required {
+        tracing::warn!("{reason}");
+        startup.id = Some(id);
+    }
     let listener = listen(&args.listen).with_context(|| format!("listening on {}", args.listen))?;
     let Found { cluster, topology, is_confirmed } =
         find_cluster(&startup, &args.dir, &store, &listener, membership.as_ref()).await?;
     topology.iter().try_for_each(|it| check_address(&startup, it))?;
+    if let Some(Err(error)) = last_cluster.map(|it| it.note(cluster.id)) {
+        tracing::warn!(%error, "the node cannot note its cluster outside its folder, so give it --cluster-id");
+    }
     // The records, the sinks' passwords and the users' password hashes are in it.
     if let Err(error) = fs::set_permissions(&args.dir, Permissions::from_mode(0o700)) {
         // Only its owner may do that, and a mounted volume may have another.
