@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::PackedSlices;
 use crate::{Stamp, Tag};
 
-pub use crate::shard::{RetainedTag, ShardSnapshot};
+pub use crate::shard::{RetainedTag, ShardSnapshot, UnpublishedCommit};
 
 /// The most tags that one [`BackupRead::Slices`] may name.
 pub const MAX_BACKUP_READ_TAGS: usize = 1024;

@@ -54,7 +54,7 @@ pub use producers::ProducerLimits;
 pub use snapshot::{RetainedTag, ShardSnapshot};
 pub(crate) use tags::Tags;
 pub use term_history::{TermHistory, TermStart, TermSummary};
-pub use transactions::Transactions;
+pub use transactions::{Transactions, UnpublishedCommit};
 
 /// The content of one Raft entry: the commands that came while the leader was busy.
 #[derive(Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod outages;
 mod slot;
 mod slots;
 mod staging;
+mod unpublished;
 
 #[cfg(test)]
 mod tests;
@@ -23,6 +24,7 @@ use outages::Outages;
 use slots::Slots;
 
 pub(super) use slots::MovedSlot;
+pub use unpublished::UnpublishedCommit;
 
 /// A shard has room for so many owners that are all at their limits.
 const OWNERS_PER_SHARD: usize = 4;

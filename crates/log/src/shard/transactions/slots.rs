@@ -80,6 +80,10 @@ impl Slots {
         self.slots.iter().flat_map(|(&id, slot)| slot.shares.keys().map(move |&tag| (id, tag)))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (TransactionId, &Slot)> {
+        self.slots.iter().map(|(&id, slot)| (id, slot))
+    }
+
     pub fn staged(&self, filter: &SlotFilter, tags: &Tags) -> Vec<StagedTag> {
         let slots = match filter {
             SlotFilter::Transaction(id) => self.slots.range(id..=id),

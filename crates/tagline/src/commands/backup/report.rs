@@ -7,6 +7,8 @@ use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tagline_backup::{Backup, RestoreSource};
+use tagline_kafka::FIRST_SOURCE;
+use tagline_log::backup::UnpublishedCommit;
 use tagline_log::{Position, ShardId, Stamp};
 use tagline_monitor::print_to_stderr;
 
@@ -43,6 +45,19 @@ pub struct Report {
     pub next_offset: Option<u64>,
     pub jobs: Vec<String>,
     pub offsets: Vec<Offset>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub beyond_offsets: Vec<CommittedRecords>,
+}
+
+/// Records beyond a partition's [`Offset`] that are in the backup too, because their transaction was being committed.
+/// They are the first so many of their producer from that offset on.
+#[derive(Serialize)]
+pub struct CommittedRecords {
+    stream: String,
+    partition: u32,
+    transactional_id: String,
+    producer_id: u64,
+    records: u64,
 }
 
 /// The offset of a partition's first record that is not in the backup.
@@ -68,6 +83,16 @@ impl Report {
                 offset: backup.end_offset(tag),
             })
         });
+        let beyond_offsets =
+            UnpublishedCommit::list(backup.snapshots()).into_iter().filter_map(|it| {
+                Some(CommittedRecords {
+                    stream: catalog.stream_in(it.tag.space())?.name.clone(),
+                    partition: it.tag.index(),
+                    transactional_id: it.name,
+                    producer_id: it.source.wrapping_sub(FIRST_SOURCE),
+                    records: it.count,
+                })
+            });
         let mut jobs = Vec::from_iter(catalog.jobs.values().map(|job| job.plan.name.clone()));
         jobs.sort_unstable();
         jobs.dedup();
@@ -83,17 +108,32 @@ impl Report {
             next_offset: None,
             jobs,
             offsets: offsets.collect(),
+            beyond_offsets: beyond_offsets.collect(),
         })
     }
 
     /// Prints it, and for people also a last line that says what was done.
     pub fn print(self, args: &Args, outcome: impl Display) -> anyhow::Result<()> {
+        if !self.beyond_offsets.is_empty() {
+            print_to_stderr(format_args!(
+                "warning: transactions were being committed, and a restore finishes them. It therefore has \
+                 some records beyond its offsets, which --offsets and --json list. Do not send those again"
+            ));
+        }
         if args.json {
             return Ok(json(&self)?);
         } else if args.offsets {
             let row =
                 |it: &Offset| [it.stream.clone(), it.partition.to_string(), it.offset.to_string()];
             table(["STREAM", "PARTITION", "OFFSET"], self.offsets.iter().map(row))?;
+            for it in &self.beyond_offsets {
+                let CommittedRecords { stream, partition, transactional_id, producer_id, records } =
+                    it;
+                line(format_args!(
+                    "partition {partition} of {stream} also has the next {records} records of producer \
+                     {producer_id}, whose transactional id is {transactional_id:?}"
+                ))?;
+            }
         }
         let Self { backup, cluster, position, time, bytes, .. } = self;
         let size = ByteSize(bytes);

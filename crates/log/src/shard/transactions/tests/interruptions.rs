@@ -213,3 +213,22 @@ fn the_marks_of_a_transactions_tag_leave_an_outage_out_until_it_is_published() {
         assert_eq!(lead_s(&mut shard, A), 0);
     }
 }
+
+#[test]
+fn what_a_restore_would_still_publish_is_listed_from_the_decision_until_it_is_published() {
+    let left = |shard: &Shard| {
+        let snapshot = crate::backup::ShardSnapshot::decode(&format::encode(&shard.state), HERE);
+        let listed = crate::backup::UnpublishedCommit::list(&[(HERE, snapshot.unwrap())].into());
+        Vec::from_iter(listed.into_iter().map(|it| (it.tag, it.count)))
+    };
+    let mut shard = shard_in_a_transaction();
+    shard.stage(A, 1, "bc").unwrap();
+    assert_eq!(left(&shard), []);
+    shard.decide(FIRST, true);
+    assert_eq!(left(&shard), [(A, 3)]);
+    let extent = shard.commit(FIRST, &[]).unwrap().next.unwrap();
+    shard.slot(FIRST, shard.piece(extent, 1)).unwrap();
+    assert_eq!(left(&shard), [(A, 2)]);
+    shard.publish(FIRST);
+    assert_eq!(left(&shard), []);
+}
