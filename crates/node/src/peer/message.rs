@@ -208,7 +208,7 @@ impl Message {
 pub(crate) struct RejoinReply {
     pub term: u64,
     pub is_leader: bool,
-    /// False while the sender may itself have forgotten something.
+    /// False while the sender may itself have forgotten something. Before format 23, also while it lacks old records.
     pub is_sound: bool,
     /// Whether damage has taken the end of its log. The asker also sets it if `disk` does not count.
     pub has_lost: bool,

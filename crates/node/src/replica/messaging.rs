@@ -61,7 +61,8 @@ impl Replica {
                 let request = report.disks.request_for(cx.me, self.log.disk);
                 self.rejoin.handle_report(from, round, *report);
                 self.conclude_poll(cx);
-                if !self.rejoin.is_enrolled() {
+                if self.rejoin.may_ask_for_enrolment(&self.log.state.members, cx.topology.format())
+                {
                     self.links.send(from, Message::Enrol(request), cx);
                 }
             }

@@ -28,6 +28,8 @@ const STRAGGLER_TICKS: u32 = 3;
 /// How often a replica that is still behind polls again. The best log may have lost its unsynced
 /// end since it was reported, and then nobody would ever reach it.
 const REPOLL_TICKS: u32 = 50;
+/// How long a new disk waits for a voter to say whether it has the old records. Its copy may be filling the link.
+const COPIER_TICKS: u32 = 500;
 
 pub(crate) struct RejoinState {
     me: NodeId,
@@ -108,6 +110,22 @@ impl RejoinState {
         peers.sort_unstable();
         peers.dedup();
         peers
+    }
+
+    /// Whether to ask the leader to [enrol](super::enrolment) its disk. A leader of format 22 would supersede the old
+    /// disk although no majority has the records without it, so until format 23 the new disk sees to that.
+    pub fn may_ask_for_enrolment(&self, members: &Members, format: u32) -> bool {
+        let has_records = |node| {
+            let report = self.poll.reports.get(&node);
+            node != self.me && report.map_or(self.poll.age_ticks >= COPIER_TICKS, |it| it.is_sound)
+        };
+        match self.disk {
+            DiskStanding::Enrolled(_) => false,
+            DiskStanding::Joining => true,
+            DiskStanding::Replacing | DiskStanding::Stranded => {
+                format >= 23 || self.newest(members).is_quorum(has_records)
+            }
+        }
     }
 
     pub fn handle_report(&mut self, from: NodeId, round: u64, report: RejoinReply) {
@@ -317,34 +335,52 @@ mod tests {
 
     use super::*;
 
+    fn reply(node: NodeId, members: &Members, is_sound: bool) -> RejoinReply {
+        let (is_leader, has_lost, topology_version, stop, outline, upcoming_voters, disks) =
+            Default::default();
+        RejoinReply {
+            term: 5,
+            is_leader,
+            is_sound,
+            has_lost,
+            end: LogEnd { term: 5, index: 27 },
+            members: members.clone(),
+            topology_version,
+            stop,
+            outline,
+            upcoming_voters,
+            disk: DiskId::drawn(node.0.into()),
+            disks,
+            leads_with_all_copied: false,
+        }
+    }
+
+    #[test]
+    fn before_format_23_a_new_disk_asks_for_a_vote_only_while_most_voters_have_the_records() {
+        let nodes @ [leader, me, copier] = [1, 2, 3].map(NodeId);
+        let (members, mut state) = (Members::new(&nodes), RejoinState::new(me, None));
+        state.disk = DiskStanding::Replacing;
+        let asks =
+            |state: &RejoinState| [22, 23].map(|it| state.may_ask_for_enrolment(&members, it));
+        state.handle_report(leader, 0, reply(leader, &members, true));
+        assert_eq!(asks(&state), [false, true]);
+        (0..COPIER_TICKS).for_each(|_| state.handle_tick(LogEnd::default()));
+        assert_eq!(asks(&state), [true, true], "only the leader may be within reach");
+        state.handle_report(copier, 0, reply(copier, &members, false));
+        assert_eq!(asks(&state), [false, true]);
+        state.handle_report(copier, 0, reply(copier, &members, true));
+        assert_eq!(asks(&state), [true, true]);
+    }
+
     /// Node 1 has replaced node 5. No replica knows that this has committed, and nodes 6 and 7 have restarted.
     #[test]
     fn a_voter_is_waited_for_only_until_a_move_has_had_it_delete_its_copy() {
         let [old, new] = [5, 1].map(|other| Vec::from([other, 2, 4, 6, 7].map(NodeId)));
         let voters = [&new[..], &[NodeId(5)]].concat();
         let members = Members { joint: Some([old, new.clone()]), ..Members::new(&voters) };
-        let (mut state, end) = (RejoinState::new(NodeId(7), None), LogEnd { term: 5, index: 27 });
+        let mut state = RejoinState::new(NodeId(7), None);
         for &node in &new[..4] {
-            let (is_leader, has_lost, topology_version, stop, outline, upcoming_voters, disks) =
-                Default::default();
-            let (is_sound, members, disk) =
-                (node != NodeId(6), members.clone(), DiskId::drawn(node.0.into()));
-            let reply = RejoinReply {
-                term: 5,
-                is_leader,
-                is_sound,
-                has_lost,
-                end,
-                members,
-                topology_version,
-                stop,
-                outline,
-                upcoming_voters,
-                disk,
-                disks,
-                leads_with_all_copied: false,
-            };
-            state.handle_report(node, 0, reply);
+            state.handle_report(node, 0, reply(node, &members, node != NodeId(6)));
         }
         let moving = Placement { leaving: vec![NodeId(5)], ..Placement::new(new) };
         assert!(!state.has_enough(&members, &moving, false));

@@ -124,7 +124,8 @@ impl Replica {
             // has committed of it is on enough of the voters.
             let can_campaign = self.log.raft.raft.promotable() && !self.log.has_diverged();
             let end = if can_campaign { self.log.end() } else { self.log.applied };
-            let is_sound = self.rejoin.is_sound(&self.log);
+            let is_copying = self.log.has_deferred_copy() && cx.topology.format() < 23;
+            let is_sound = self.rejoin.is_sound(&self.log) && !is_copying;
             let has_lost = self.rejoin.lost.is_some();
             let topology_version = cx.topology.version;
             let stop =
