@@ -16,5 +16,7 @@ read-only. It can promise nothing until it has polled a peer anyway. It begins t
 **Limits.** A folder that has the only replica of some shard needs no peer, so its node writes at once. Two nodes on folders of one foreign cluster confirm each other. In both cases that cluster is simply running, and
 only `--cluster-id` can say that it should not be (`known_issue_two_nodes_on_foreign_folders_write_to_them`). A folder in which the opening finds damage gets an empty file that says so.
 
+A node now also [insists on its last cluster](founders-on-empty-folders.md) if its folder is on another file system than before.
+
 **Why the rest has no fix.** In one run, nodes 2 and 3 of a cluster start on their own folders while node 1 is on a foreign one, and they must run. In another, node 1 has the right folder and they have the foreign ones.
 If both clusters have the same name and founders, every command line, folder and message is the same in both runs.

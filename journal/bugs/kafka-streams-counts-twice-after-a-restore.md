@@ -6,7 +6,12 @@
 
 **Cause.** A clean stop leaves a checkpoint of the changelog's offset. After the restore that lies in the gap, so Streams kept a store with the lost updates, while its input offsets had gone back.
 
-**What was done.** The guide to restores now has the step that was missing: empty such programs' state. Tagline does not detect that it was left out.
-Streams reads its changelog only if the end offset lies beyond its checkpoint, so refusing a fetch inside the gap would not reach it (this is from its design, and was not tried). That refusal would also send running consumers to the end.
+**Fix.** Streams empties a store and rebuilds it if its fetch of the changelog is out of range. An offset strictly inside a gap can only come from records that are gone, so its restore consumer is told that there (`kafka/src/compat/streams_state.rs`).
+That alone does not reach it, since it fetches only if the changelog ends beyond its checkpoint. So its admin client is told the far side of a changelog's last gap, and an empty batch takes the restore consumer there.
+Both clients are known by the ids that Streams gives them. Other consumers still get the next record, since that error would send them to the end.
 
-**Test.** The case, whose control takes that step.
+**Tests.** The case, which no longer takes a warning in the manual for a pass, and `a_store_that_is_ahead_of_its_changelog_is_out_of_range_and_can_be_rebuilt`.
+
+**Cost.** Each fetch of a restore consumer asks the shard once more, if its partition has a gap.
+
+**What remains.** A global store, and a table that uses its source topic as its changelog, keep the lost rows until those are sent again. Without exactly-once, Streams rebuilds over the old store, so a key that only lost records had stays.

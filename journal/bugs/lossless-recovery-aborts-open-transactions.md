@@ -11,3 +11,7 @@
 **Tests.** The case, `a_recovery_that_loses_nothing_aborts_only_what_has_written_to_a_shard_that_does` and `an_open_transaction_whose_batches_are_given_up_is_aborted`.
 
 **Cost.** If a survivor secretly runs on an old copy of its disk, a transaction can now commit without its last batches. Plain records are lost then too.
+
+**Why a loss can still tear a transaction.** A commit that was published on two shards may have been read on both. If one of them then loses its part with its disks, nothing can bring that back, and to take away the other part would lose confirmed records that are intact.
+A rollback of every disk to the middle of a transaction leaves just what a power cut at that moment would, and `EndTxn` does not say how many records were sent. To abort open transactions at every such start would cover it.
+But Flink counts on committing a transaction that it has checkpointed, so each ordinary power cut would then lose its records. Neither was built.

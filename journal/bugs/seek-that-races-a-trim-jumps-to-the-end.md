@@ -6,15 +6,28 @@
 
 **Cause.** Retention moved the first offset between the consumer's ListOffsets and its fetch. The fetch was out of range, and `auto.offset.reset=latest` did the rest. Kafka has the same race, but trims far less often.
 
-**Open. This attempt was undone.** A connection remembers for ten seconds which first offset it was given. A fetch of just that offset is served from the present first one, as if the ListOffsets had come later.
+**Fix.** The records are kept, so that the fetch gets just what it asks for (`metadata/src/sought_starts.rs`). A connection that is told the first offset has a lease on it for ten seconds.
+Retention goes on meanwhile, but only raises the first offset, which hides the records from everyone else. It trims them once no lease needs them. A tool that asks all the time is told the new offset, so it delays each trim by one round.
+The lease follows its reader, and ends when that stands still for a second or closes its connection. It does not reach what `DeleteRecords` has deleted. Nothing new is stored or sent.
+
+**Tests.** The case, `a_consumer_that_was_just_told_the_beginning_can_read_it_although_retention_moves_on`, and the unit tests of that file.
+
+**Cost.** Expired records can take space for ten seconds longer. A question for the beginning waits for a trim that is on its way, which is one commit.
+
+**What remains.** Leases are in the leader's memory, and belong to a connection. So the race is still there if the leader changes between the two requests, if they are over ten seconds apart, or if they come on different connections.
+That is so with franz-go, which by default goes to the beginning and not to the end. A compacted topic that also deletes is not covered. To put leases in the log would make each such question a write.
+
+## An earlier attempt, which was undone
+
+A connection remembers for ten seconds which first offset it was given. A fetch of just that offset is served from the present first one, as if the ListOffsets had come later.
 A consumer whose own place is deleted must still get the error. So this does not apply if the connection has read up to that offset, or has read nothing and also asked for the end.
 
 | Option | Verdict |
 | --- | --- |
-| Let each ListOffsets hold off the trim | Tools that watch lag ask all the time, so nothing would be trimmed. |
+| Let each ListOffsets hold off the trim | Tools that watch lag ask all the time, so nothing would be trimmed. The fix above gets round that by raising the first offset at once. |
 | Answer with an offset some seconds ahead of the trim | It hides records that are retained, and cannot foresee a trim by size. |
 
-**What remains.** The protocol does not say why an offset is fetched. A consumer that asks only for the beginning, and then resumes at a committed offset that is exactly that beginning, gets no error if a trim comes in between.
+**What it left.** The protocol does not say why an offset is fetched. A consumer that asks only for the beginning, and then resumes at a committed offset that is exactly that beginning, gets no error if a trim comes in between.
 A new consumer that asks for both ends before it seeks still has the race. So does one whose partition changes its leader between the two requests.
 On a saturated machine 10 of 206 consumers still started at the end, and both that were traced had met such a change.
 
