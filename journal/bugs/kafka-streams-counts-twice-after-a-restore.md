@@ -12,6 +12,6 @@ Both clients are known by the ids that Streams gives them. Other consumers still
 
 **Tests.** The case, which no longer takes a warning in the manual for a pass, and `a_store_that_is_ahead_of_its_changelog_is_out_of_range_and_can_be_rebuilt`.
 
-**Cost.** Each fetch of a restore consumer asks the shard once more, if its partition has a gap.
+**Cost.** Each fetch of a restore consumer asks the shard once more. To skip that where the tail's cache knew of no gap was tried, and missed a gap that was newer than the cache.
 
 **What remains.** A global store, and a table that uses its source topic as its changelog, keep the lost rows until those are sent again. Without exactly-once, Streams rebuilds over the old store, so a key that only lost records had stays.

@@ -9,10 +9,7 @@ use crate::partitions::lost_tail;
 
 /// Refuses an offset that only lost records can have led to, and leads on from the start of a gap at the end.
 pub async fn mind_gaps(broker: &Broker, wants: &mut [Want]) {
-    let has_gaps =
-        |want: &&mut Want| want.standing.is_some_and(|it| it.skipped > 0 || it.next > it.end);
-    let tagged = wants.iter_mut().filter(has_gaps).filter_map(|it| Some((it.tag.ok()?, it)));
-    let tagged = Vec::from_iter(tagged);
+    let tagged = Vec::from_iter(wants.iter_mut().filter_map(|it| Some((it.tag.ok()?, it))));
     let infos = describe(broker, tagged.iter().map(|it| it.0).collect()).await;
     for (tag, want) in tagged {
         let Some(info) = infos.get(&tag) else {
