@@ -10,6 +10,9 @@
 Retention goes on meanwhile, but only raises the first offset, which hides the records from everyone else. It trims them once no lease needs them. A tool that asks all the time is told the new offset, so it delays each trim by one round.
 The lease follows its reader, and ends when that stands still for a second or closes its connection. It does not reach what `DeleteRecords` has deleted. Nothing new is stored or sent.
 
+**What it broke at first.** A replay and a sink told from the trim point whether records were gone, and passed over the hidden ones in silence. `replay-silently-lacks-the-start-of-its-period` showed that before the fix was merged.
+They now also go by the first offset (`so_it_does_if_those_records_have_expired_and_are_not_trimmed_yet`). That also stops a replay whose period begins in a batch that `DeleteRecords` has cut.
+
 **Tests.** The case, `a_consumer_that_was_just_told_the_beginning_can_read_it_although_retention_moves_on`, and the unit tests of that file.
 
 **Cost.** Expired records can take space for ten seconds longer. A question for the beginning waits for a trim that is on its way, which is one commit.

@@ -307,6 +307,8 @@ async fn locate(
         _ => before_gap(&info.gaps, retained.max(info.expired_below).max(cursor.offset)),
     };
     let after = next.map_or(info.last, |it| it.stamp.previous());
-    let Extent { gaps, tombstones_dropped_below, trimmed, .. } = info;
+    let Extent { gaps, tombstones_dropped_below, trimmed, expired_below, .. } = info;
+    // A slice that has expired may be kept for a while, for a consumer.
+    let trimmed = next.filter(|it| it.end_offset() <= expired_below).map_or(trimmed, |it| it.stamp);
     Ok(Start { cursor, compacted, after, gaps, resume_offset, tombstones_dropped_below, trimmed })
 }

@@ -4,13 +4,14 @@
 
 use std::time::Duration;
 
-use tagline_log::{Slice, TagInfo};
+use tagline_log::{Slice, SliceMeta, Tag, TagInfo};
 use tagline_state::Time;
 
 use super::inputs::Input;
 use super::{Task, TaskError};
 use crate::graph::InputGroup;
 use crate::plan::history::SchemaHistory;
+use crate::replay::InputSpan;
 use crate::task::inputs::Inputs;
 use crate::task::lanes::Lanes;
 
@@ -39,14 +40,31 @@ impl Lanes {
 }
 
 impl Task {
-    /// Fails if it is about to start a partition that no longer has all of the replay's period. An input that an
-    /// upgrade has added is read from its oldest record, whenever that was logged.
+    /// Fails if it is about to start a partition that no longer has all of the replay's period.
     pub fn check_period(&self, partition: &TagInfo) -> Result<(), TaskError> {
-        let tag = partition.tag;
+        self.refuse_start_if(partition.tag, |span| span.shortfall(partition).is_some())
+    }
+
+    /// Where it starts a partition, given a slice that comes before any that it has taken. Records can be gone although
+    /// their slices are not trimmed yet, so this also fails if any of those is of the replay's period.
+    pub(super) fn start_at(&self, tag: Tag, mark: &SliceMeta) -> Result<u64, TaskError> {
+        let first = self.inputs.first_offsets.get(&tag).copied().unwrap_or(0);
+        self.refuse_start_if(tag, |span| {
+            mark.offset < first && span.from.is_some() && span.contains(mark.logged_ms)
+        })?;
+        Ok(mark.offset.max(first))
+    }
+
+    /// An input that an upgrade has added is read from its oldest record, whenever that was logged.
+    fn refuse_start_if(
+        &self,
+        tag: Tag,
+        lacks_part_of: impl FnOnce(InputSpan) -> bool,
+    ) -> Result<(), TaskError> {
         if let Some(&(_, Input::Source { lane, inlet })) = self.inputs.roles.get(&tag)
             && let graph = &self.lanes[lane].graph
             && self.reached_offset(tag).is_none()
-            && graph.span.shortfall(partition).is_some()
+            && lacks_part_of(graph.span)
             && !SchemaHistory::of(&self.planned.job)?
                 .is_some_and(|it| it.added_inputs.contains_key(&graph.inlets[inlet].stream))
         {

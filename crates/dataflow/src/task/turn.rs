@@ -174,9 +174,7 @@ impl Task {
             }
             Some(_) => return Err(self.diverged(tag, shard)),
             // A stream may have been trimmed before the job started. Nothing else may lack records.
-            None if is_source => {
-                mark.offset.max(*self.inputs.first_offsets.get(&tag).unwrap_or(&0))
-            }
+            None if is_source => self.start_at(tag, &mark)?,
             None => self.inputs.skip_gap(tag, 0),
         };
         let start = match self.accepted_losses_end(tag) {

@@ -3,13 +3,16 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{bail, ensure};
+use futures::future::try_join_all;
 use humantime::format_rfc3339_seconds as utc;
 use tagline_dataflow::graph::Graph;
-use tagline_log::TagInfo;
+use tagline_log::{Client, Failure, Seek, TagInfo};
 use tagline_metadata::{Admin, Catalog, JobId};
 
 use super::time::parse_time;
 use crate::Replay;
+
+const SEEKS_AT_ONCE: usize = 128;
 
 #[derive(Clone, Debug, clap::Args)]
 pub(super) struct ReplayArgs {
@@ -93,7 +96,13 @@ pub(super) async fn find_shortfall(
         });
         let partitions = (trails.into_iter())
             .filter_map(|homes| homes.into_iter().map(|it| it.1).reduce(TagInfo::followed_by));
-        let Some(gone) = partitions.filter_map(|it| span.shortfall(&it)).max() else { continue };
+        let (mut partitions, mut gone) = (partitions.peekable(), None);
+        while partitions.peek().is_some() {
+            let some = partitions.by_ref().take(SEEKS_AT_ONCE);
+            let some = try_join_all(some.map(|it| as_if_trimmed(admin.client(), it))).await?;
+            gone = gone.max(some.iter().filter_map(|it| span.shortfall(it)).max());
+        }
+        let Some(gone) = gone else { continue };
         let next = utc(gone + Duration::from_secs(1));
         return Ok(Some(match span.from {
             Some(from) => format!(
@@ -106,4 +115,16 @@ pub(super) async fn find_shortfall(
         }));
     }
     Ok(None)
+}
+
+/// Takes the slices below a partition's first offset for trimmed. They may be kept for a while, for a consumer or a backup.
+async fn as_if_trimmed(client: &Client, mut info: TagInfo) -> Result<TagInfo, Failure> {
+    if let Some(last_gone) = info.expired_below.checked_sub(1)
+        && let Some(mark) =
+            client.seek(info.tag.anchor(), info.tag, Seek::Offset(last_gone)).await?
+        && mark.offset <= last_gone
+    {
+        info.trimmed = info.trimmed.max(mark.stamp);
+    }
+    Ok(info)
 }
