@@ -375,8 +375,7 @@ impl<V: Version> Process for Join<V> {
             charges.prefetch_if(&key, |ts| match event {
                 Either::Left(_) => {
                     ts <= latest_repeat
-                        || !are_clicks_here
-                        || self.waiting.has_any(id)
+                        || are_clicks_here && self.waiting.has_any(id)
                         || is_here && self.held.is_archivable(&key)
                 }
                 Either::Right(_) => is_here && self.held.get_held(&key).is_some(),

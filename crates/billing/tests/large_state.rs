@@ -107,6 +107,34 @@ fn takeovers_with_no_memory_for_state_and_colliding_ids_change_no_bill() {
     compare_calm_and_cramped(1, |_| {});
 }
 
+#[test]
+fn a_successor_gets_through_thousands_of_events_for_each_round_trip() {
+    const IMPRESSIONS: usize = 40_000;
+    // One new id in a hundred has the fingerprint of an old one, as with tens of millions of them.
+    let sizes = Sizes { fingerprint_bits: 22, block_bytes: 256, ..Sizes::USUAL };
+    let memory = Memory::new(Budget::new(usize::MAX), Box::<Pages>::default(), sizes, 7);
+    let mut job = start(1, 2).with_memory(memory);
+    job.set_log_time(100_000);
+    let send = |job: &mut Rehearsal, stream, numbers: &mut dyn Iterator<Item = usize>| {
+        let event = |n| json!({"impression_id": format!("id-{n}"), "click_id": format!("{n}"), "advertiser": "a", "cpc": 1, "ts": 100_000});
+        let values = Vec::from_iter(numbers.map(|n| event(n).to_string()));
+        job.send_batch(stream, 0, values.iter().map(|it| (None, Some(it.as_bytes()))));
+    };
+    send(&mut job, "clicks", &mut (0..1));
+    for first in (0..IMPRESSIONS).step_by(100) {
+        send(&mut job, "impressions", &mut (first..first + 100));
+        job.run();
+    }
+    job.crash();
+    for first in (0..IMPRESSIONS).step_by(100) {
+        send(&mut job, "impressions", &mut (IMPRESSIONS + first..IMPRESSIONS + first + 100));
+        send(&mut job, "clicks", &mut (first + 1..first + 100).step_by(10));
+    }
+    let round_trips = job.run_counting_round_trips();
+    assert!((1..=12).contains(&round_trips), "{round_trips} round trips");
+    assert_eq!(job.take::<Value>("charges").len(), 1 + IMPRESSIONS / 10);
+}
+
 /// A record is held for longer than rule 6 asks while another partition's task is behind. This traffic
 /// could tell, so here all tasks catch up after each step.
 #[test]

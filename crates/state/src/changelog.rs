@@ -451,6 +451,11 @@ impl Changelog {
         Ok(Some(parse(&mut commit, |_, _| Ok(()))?.1).filter(|&stamp| stamp > Stamp::ZERO))
     }
 
+    /// How many things its stores have asked for.
+    pub fn fetch_counts(&self) -> crate::FetchCounts {
+        self.arenas().map(|arena| arena.fetch_counts()).sum()
+    }
+
     /// The next thing that a store wants read.
     pub fn poll_fetch(&self) -> Option<Fetch> {
         let of = |&store: &usize| {

@@ -56,7 +56,9 @@ use encoding::DecodeError;
 use schema::codec::Codec;
 
 pub use age::{Age, Grace, Moment};
-pub use block_store::{ArchiveStep, Backlog, BlockStore, Drained, ExpireBy, Page};
+pub use block_store::{
+    Announcing, ArchiveStep, Backlog, BlockStore, Drained, ExpireBy, FetchCounts, Page,
+};
 pub use borrowed_key::Lookup;
 pub use cache::CacheFile;
 pub use cache::UnnamedFile;

@@ -187,9 +187,12 @@ impl<K: Data, V: Data> Table<K, V> {
             return true;
         }
         // Once a decoded key is removed, it is looked for in the overflow, where another may have its fingerprint.
-        let is_decoded = self.find_decoded(key).is_some();
-        let mut arena = self.overflow.as_ref().expect("it has entries there").borrow_mut();
-        is_decoded && arena.is_all_here() || arena.prefetch(&self.key)
+        if self.overflow.iter().any(|arena| !RefCell::borrow(arena).is_all_here()) {
+            self.encode(key);
+        } else if self.find_decoded(key).is_some() {
+            return true;
+        }
+        self.overflow.as_ref().expect("it has entries there").borrow_mut().prefetch(&self.key)
     }
 
     /// Its overflow. The table also reads entries that are put there with an expiry, while they are held.

@@ -18,7 +18,11 @@ pub(super) const PARENT_INDEXES: Reads = Reads(2, Source::Follower);
 /// Events wait for those of a takeover. They are large, so all replicas' links are used.
 pub(super) const TAKEOVER_INDEXES: Reads = Reads(12, Source::AnyReplica);
 /// A block is small and holds up events, so it comes from the leader, like the task's input.
-pub(super) const BLOCKS: Reads = Reads(64, Source::Leader);
+pub(super) const BLOCKS: Reads = Reads(512, Source::Leader);
+/// But a block comes with the whole of its markers. So fewer are read at once if they would have more than this.
+const MAX_BYTES_UNDER_WAY: usize = 8 << 20;
+/// So many are read at once whatever their size.
+const MIN_READS: usize = 32;
 /// How much one turn takes in.
 const TURN_BYTES: usize = 128 << 10;
 
@@ -28,6 +32,8 @@ pub(super) struct Fetcher {
     /// Whether some read may have something that has not been taken.
     has_backlog: bool,
     has_asked_for_indexes: bool,
+    /// A moving average of the size of its reads.
+    usual_bytes: Option<usize>,
 }
 
 impl Fetcher {
@@ -64,7 +70,9 @@ impl Fetcher {
             }
             let (read, fetch, slices) = self.reads.remove(at);
             link.close_read(read);
-            bytes += slices.iter().map(Slice::weight).sum::<usize>();
+            let size = slices.iter().map(Slice::weight).sum::<usize>();
+            let usual = self.usual_bytes.unwrap_or(size);
+            (bytes, self.usual_bytes) = (bytes + size, Some((7 * usual + size) / 8));
             task.supply(fetch, &slices)?;
         }
         self.has_backlog = at < self.reads.len();
@@ -78,7 +86,8 @@ impl Fetcher {
         task: &mut Task,
         Reads(most, source): Reads,
     ) {
-        while self.reads.len() < most
+        let fitting = self.usual_bytes.map_or(0, |it| MAX_BYTES_UNDER_WAY / it.max(1));
+        while self.reads.len() < most.min(fitting.max(MIN_READS))
             && let Some(fetch) = task.poll_fetch()
         {
             let (from, through) = (starting_at(fetch.span.from), Some(fetch.span.through));

@@ -7,13 +7,14 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use tagline_batch::BatchError;
+use tagline_schema::SchemaId;
 use tagline_state::Time;
 
 use super::binary_records::BinaryRecords;
 use super::columns::ColumnReader;
 use super::rejects::{RecordContents, Reject, RejectedRecord};
 use super::source_batch::{BatchWriter, Decoding, SourceBatch, TimeOf, empty_message};
-use crate::graph::batch::RunAhead;
+use crate::graph::batch::{RunAhead, Scouting};
 use crate::graph::input_meter::InputMeter;
 use crate::graph::{Downstream, Intake, OperatorContext, Origin, Unpacked};
 use crate::message::{Decoded, LogClocks, Message, WatermarkCap};
@@ -141,6 +142,55 @@ impl<T> SourceIntake<T> {
         }
     }
 
+    /// Adds records to its own batch or to an `other`. Gives the schema at which it had to stop, if it did.
+    fn decode_into(
+        &mut self,
+        other: Option<&mut SourceBatch<T>>,
+        step: &mut OperatorContext,
+        records: &mut Unpacked<'_>,
+        count: usize,
+        logged: Time,
+    ) -> Result<Option<SchemaId>, BatchError> {
+        let Self { batch, decode, read_columns, binary, time_of, .. } = self;
+        let batch = other.unwrap_or(batch);
+        batch.rows.reserve(count);
+        let origin = step.origin.as_mut().expect("a partition is being read");
+        let mut batch = BatchWriter { batch, origin, time_of: time_of.as_deref(), logged };
+        let clocks = WatermarkCap::plain(logged).clocks();
+        match records {
+            Unpacked::Records(records) => {
+                let mut binary = binary.as_mut().map(|it| (it, step.schemas.of_feed()));
+                for record in records.take(count) {
+                    let (message, record) = (batch.next_message(), record?);
+                    let (key, value, headers) = (record.key, record.value, record.headers());
+                    let message = Message { key, value, headers, ..message };
+                    let decoded = match &mut binary {
+                        Some((binary, schemas)) => binary.decode(schemas, decode, &message, clocks),
+                        None => Ok(decode(&message, clocks)),
+                    };
+                    match decoded {
+                        Ok(decoded) => batch.add_decoding(decoded, &message),
+                        Err(id) => return Ok(Some(id)),
+                    }
+                }
+            }
+            Unpacked::Columns(columns, first) => {
+                let (mut rows, mut json) = (*first..columns.len().min(*first + count), Vec::new());
+                *first = rows.end;
+                loop {
+                    read_columns.iter_mut().for_each(|read| read(*columns, &mut rows, &mut batch));
+                    let Some(row) = rows.next().map(|index| columns.row(index)) else { break };
+                    json.clear();
+                    row.write_value(&mut json);
+                    let (key, value, headers) = (row.key(), Some(&json[..]), row.headers());
+                    let message = Message { key, value, headers, ..batch.next_message() };
+                    batch.add_decoding(decode(&message, clocks), &message);
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// A message that was decoded earlier is empty, and then its `contents` were copied if they are wanted.
     #[cold]
     fn reject(
@@ -193,52 +243,35 @@ impl<T: 'static> Intake for SourceIntake<T> {
         logged: Time,
     ) -> Result<(), BatchError> {
         self.batch.may_have_ended |= self.has_ended();
-        self.batch.rows.reserve(count);
-        let Self { batch, decode, read_columns, binary, time_of, .. } = self;
-        let origin = step.origin.as_mut().expect("a partition is being read");
-        let mut batch = BatchWriter { batch, origin, time_of: time_of.as_deref(), logged };
-        let clocks = WatermarkCap::plain(logged).clocks();
-        match records {
-            Unpacked::Records(records) => {
-                let mut binary = binary.as_mut().map(|it| (it, step.schemas.of_feed()));
-                for record in records.take(count) {
-                    let (message, record) = (batch.next_message(), record?);
-                    let (key, value, headers) = (record.key, record.value, record.headers());
-                    let message = Message { key, value, headers, ..message };
-                    let decoded = match &mut binary {
-                        Some((binary, schemas)) => binary.decode(schemas, decode, &message, clocks),
-                        None => Ok(decode(&message, clocks)),
-                    };
-                    match decoded {
-                        Ok(decoded) => batch.add_decoding(decoded, &message),
-                        Err(id) => {
-                            step.schemas.wait_for(id, logged);
-                            break;
-                        }
-                    }
-                }
-            }
-            Unpacked::Columns(columns, first) => {
-                let (mut rows, mut json) = (*first..columns.len().min(*first + count), Vec::new());
-                *first = rows.end;
-                loop {
-                    read_columns.iter_mut().for_each(|read| read(*columns, &mut rows, &mut batch));
-                    let Some(row) = rows.next().map(|index| columns.row(index)) else { break };
-                    json.clear();
-                    row.write_value(&mut json);
-                    let (key, value, headers) = (row.key(), Some(&json[..]), row.headers());
-                    let message = Message { key, value, headers, ..batch.next_message() };
-                    batch.add_decoding(decode(&message, clocks), &message);
-                }
-            }
-        }
+        let wanted = self.decode_into(None, step, records, count, logged)?;
+        wanted.into_iter().for_each(|id| step.schemas.wait_for(id, logged));
         Ok(())
+    }
+
+    fn scout(
+        &mut self,
+        step: &mut OperatorContext,
+        records: &mut Unpacked<'_>,
+        count: usize,
+        logged: Time,
+        scouting: &mut Scouting,
+    ) -> Result<bool, BatchError> {
+        let mut batch = SourceBatch::new(Rc::default());
+        batch.restart_at(origin_of(step).offset);
+        batch.may_have_ended = self.has_ended();
+        let wanted = self.decode_into(Some(&mut batch), step, records, count, logged)?;
+        let (origin, watermark) = (origin_of(step), (&self.watermark, Time::MIN));
+        let mut run =
+            RunAhead { origin, watermark, held: &mut batch.held, scouting: Some(scouting) };
+        self.events.push_batch(&mut run, batch.rows);
+        Ok(wanted.is_none())
     }
 
     fn run_ahead(&mut self, step: &mut OperatorContext) {
         let ahead = self.batch.latest_time().saturating_sub(self.lateness);
         let watermark = (&self.watermark, ahead.max(self.watermark.get()).max(self.uncapped.get()));
-        let mut run = RunAhead { origin: origin_of(step), watermark, held: &mut self.batch.held };
+        let (origin, held) = (origin_of(step), &mut self.batch.held);
+        let mut run = RunAhead { origin, watermark, held, scouting: None };
         self.events.push_batch(&mut run, std::mem::take(&mut self.batch.rows));
     }
 

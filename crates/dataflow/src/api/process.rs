@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use tagline_state::encoding::put;
 use tagline_state::{
-    Backlog, BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Grace,
-    Key, Moment, Offer, OfferKey, Once, ProgressCounter, Queues, SharedStore, Table, Time,
-    TimeQueue, View, Warmer, key_hash,
+    Announcing, Backlog, BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists,
+    Floor, Grace, Key, Moment, Offer, OfferKey, Once, ProgressCounter, Queues, SharedStore, Table,
+    Time, TimeQueue, View, Warmer, key_hash,
 };
 
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
@@ -97,8 +97,8 @@ pub trait Process: 'static {
     /// log. The event is handled once those that it named are here. Using a key that was not announced
     /// is safe but slow: the task starts again, and reads all of its state first.
     ///
-    /// At other times it may be called for a batch of events before any of them is handled, so that their
-    /// lookups wait for memory together. It must do nothing but announce keys.
+    /// It may also be called for many events before any of them is handled, so that their
+    /// lookups wait for the log or for memory together. It must do nothing but announce keys.
     fn prefetch(&mut self, _key: &Self::Key, _event: &Self::In) {}
 
     /// As [`Process::prefetch`], for the next call of [`Process::on_timer`], [`Process::on_chore`] or [`Process::on_position`].
@@ -715,6 +715,30 @@ impl<P: Process> Running<P> {
         step.defer(Action::Call(Box::new(move |step| Self::push(&this, step, key, event))));
     }
 
+    /// Asks for the state that a batch will need, and counts the events that lack some.
+    fn scout(
+        &mut self,
+        run: &mut RunAhead<'_>,
+        batch: &[Row<P::In>],
+        key_of: &dyn Fn(&P::In) -> P::Key,
+    ) {
+        let (present, mut misses) = (self.moment.get(), 0);
+        let is_exact =
+            self.check_all_here() || run.scouting.as_ref().is_some_and(|it| it.is_thorough);
+        run.for_each(batch, |&Row { time, ref event, .. }| {
+            let key = key_of(event);
+            self.moment.set(Moment { time, ..present });
+            if !is_exact {
+                return self.process.prefetch(&key, event);
+            }
+            let announce_archived = |it: &mut P| it.prefetch_archived(&key, event, time);
+            misses +=
+                u64::from(!self.is_ready_for(|it| it.prefetch(&key, event), announce_archived));
+        });
+        self.moment.set(present);
+        run.scouting.iter_mut().for_each(|it| it.misses += misses);
+    }
+
     /// Starts the cache misses of a batch's lookups. Unless the process announces those, they are taken to be of
     /// each event's own key.
     fn prefetch(
@@ -724,11 +748,14 @@ impl<P: Process> Running<P> {
         key_of: &dyn Fn(&P::In) -> P::Key,
         announces_keys: bool,
     ) {
-        if !self.is_all_here || batch.len() == 1 {
+        if batch.len() == 1 {
             return;
         }
         if announces_keys {
+            let arenas = if self.is_all_here { &[][..] } else { &self.arenas };
+            arenas.iter().for_each(|it| _ = it.borrow_mut().set_announcing(Announcing::Warming));
             run.for_each(batch, |row| self.process.prefetch(&key_of(&row.event), &row.event));
+            arenas.iter().for_each(|it| _ = it.borrow_mut().set_announcing(Announcing::Exact));
         } else if !self.warmers.is_empty() {
             let mut key = Vec::new();
             run.for_each(batch, |row| {
@@ -758,6 +785,13 @@ impl<P: Process> Running<P> {
         call(process, &mut Out { step, outlet, input, firing: None })
     }
 
+    #[inline]
+    fn check_all_here(&mut self) -> bool {
+        self.is_all_here =
+            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
+        self.is_all_here
+    }
+
     /// Whether the state that the process announces is here. What is not is asked for.
     #[inline]
     fn is_ready_for(
@@ -765,12 +799,10 @@ impl<P: Process> Running<P> {
         announce: impl FnOnce(&mut P),
         announce_archived: impl FnOnce(&mut P),
     ) -> bool {
-        self.is_all_here =
-            self.is_all_here || self.arenas.iter().all(|it| it.borrow().is_all_here());
         let take_missed = |arenas: &[Rc<RefCell<BlockStore>>]| {
             arenas.iter().filter(|arena| arena.borrow_mut().take_missed()).count() > 0
         };
-        if !self.is_all_here {
+        if !self.check_all_here() {
             announce(&mut self.process);
             if take_missed(&self.arenas) {
                 return false;
@@ -999,7 +1031,8 @@ impl<P: Process> Operator for Running<P> {
         let mut cooling_steps = self.upkeep.cooling.allow(step.now, blocks);
         for arena in &self.arenas {
             while arena.borrow_mut().drop_expired_block() && step.spend(BLOCK_FUEL) {}
-            while cooling_steps > 0 && arena.borrow_mut().cool() {
+            // Cooling would first build the index, for which the task has a pace of its own.
+            while cooling_steps > 0 && !arena.borrow().has_staged() && arena.borrow_mut().cool() {
                 cooling_steps = if step.spend(COOLING_FUEL) { cooling_steps - 1 } else { 0 };
             }
         }
@@ -1136,8 +1169,14 @@ impl<K: Key, T: Data> Keyed<K, T> {
         }
         let (this, batch_key_of) = (running.clone(), key_of.clone());
         let announces_keys = running.borrow().arenas.iter().any(|it| it.borrow().is_on_demand);
+        if announces_keys {
+            graph.borrow_mut().announcing_inputs.push((stage, stream.clock.clone()));
+        }
         stream.outlet.attach_batches(move |run, batch| {
-            this.borrow_mut().prefetch(run, &batch, &*batch_key_of, announces_keys);
+            match run.is_scouting() {
+                true => this.borrow_mut().scout(run, &batch, &*batch_key_of),
+                false => this.borrow_mut().prefetch(run, &batch, &*batch_key_of, announces_keys),
+            }
             batch
         });
         let this = running.clone();

@@ -11,6 +11,9 @@ use crate::graph::batch::{Batch, Row};
 use crate::graph::{Downstream, Graph, InputGroup, OperatorContext};
 use crate::watermark::Watermark;
 
+/// The most that are scouted of the events that [`Stream::flat_map`] makes of one.
+const MAX_SCOUTED_EXPANSION: usize = 64;
+
 /// One of two kinds of event in the same stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Either<L, R> {
@@ -111,9 +114,21 @@ impl<T: 'static> Stream<T> {
     where
         I: IntoIterator<Item: 'static>,
     {
-        self.then(move |step, event, next| {
-            expand(event).into_iter().for_each(|event| next.push(step, event));
-        })
+        let (input, expand) = (self.outlet.clone(), Rc::new(expand));
+        let expand_one = expand.clone();
+        let next = self.then(move |step, event, next| {
+            expand_one(event).into_iter().for_each(|event| next.push(step, event));
+        });
+        let outlet = next.outlet.clone();
+        input.pass_scouted(move |run, batch| {
+            for Row { offset, time, event } in batch {
+                run.origin.move_to(offset);
+                let events = expand(event).into_iter().take(MAX_SCOUTED_EXPANSION);
+                let rows = events.map(|event| Row { offset, time, event }).collect();
+                outlet.push_batch(run, rows);
+            }
+        });
+        next
     }
 
     /// The same events, each counted among the job's rejects in `status` and the metrics. The warning ends in `advice`.
@@ -161,10 +176,13 @@ impl<T: 'static> Stream<T> {
         let (next, own_clock) = (sorted.outlet.clone(), clock.clone());
         self.outlet.attach_batches(move |run, batch| {
             let (source, most) = run.watermark;
-            if !own_clock.follows(source) || batch.iter().any(|row| row.time < most) {
+            let may_be_late = !own_clock.follows(source) || batch.iter().any(|row| row.time < most);
+            if may_be_late && !run.is_scouting() {
                 return batch;
             }
-            let on_time = run.filter_map(batch, |row| Some(Either::Left(row.event)));
+            let least = if run.is_scouting() { own_clock.get() } else { Time::MIN };
+            let on_time =
+                run.filter_map(batch, |row| (row.time >= least).then_some(Either::Left(row.event)));
             next.push_batch(run, on_time);
             Batch::new()
         });

@@ -4,6 +4,8 @@
 //! to each. In front of any other operator it is *held*, and that operator starts the cache misses of its lookups.
 //! The source then *releases* the held events in the order of their records, between the rises of its watermark.
 //! So whatever has an effect happens just as if each event had gone through the whole job by itself.
+//!
+//! A batch that is *scouted* runs ahead only to announce its keys, and is then dropped. See `task/scout.rs`.
 
 use std::vec::IntoIter;
 
@@ -37,9 +39,26 @@ pub(crate) struct RunAhead<'a> {
     pub watermark: (&'a Watermark, Time),
     /// In the order in which one event would reach their operators.
     pub held: &'a mut Vec<Box<dyn HeldBatch>>,
+    /// Set if the batch is only scouted.
+    pub scouting: Option<&'a mut Scouting>,
+}
+
+/// The scouting of one slice.
+pub struct Scouting {
+    /// Whether the stores answer each announcement at once, so that what is here can name further keys. That takes
+    /// about twice as long.
+    pub is_thorough: bool,
+    /// How many events have lacked some state, as far as the stores have said so.
+    pub misses: u64,
 }
 
 impl RunAhead<'_> {
+    /// Whether the batch will never be released, so that operators may guess what they would make of it.
+    #[inline]
+    pub fn is_scouting(&self) -> bool {
+        self.scouting.is_some()
+    }
+
     /// The partition that the batch comes from.
     pub fn partition(&self) -> u32 {
         self.origin.tag.index()

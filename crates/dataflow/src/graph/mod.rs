@@ -200,6 +200,17 @@ pub trait Intake {
     /// Lets the batch run ahead: see `graph/batch.rs`.
     fn run_ahead(&mut self, step: &mut OperatorContext);
 
+    /// As [`Intake::decode`] and [`Intake::run_ahead`], for a batch of their own that is only scouted, and that starts at
+    /// the context's origin. Says no if it had to stop at a schema that is not known yet.
+    fn scout(
+        &mut self,
+        step: &mut OperatorContext,
+        records: &mut Unpacked<'_>,
+        count: usize,
+        logged: Time,
+        scouting: &mut batch::Scouting,
+    ) -> Result<bool, BatchError>;
+
     /// Releases one record or more of those before offset `end`, which were logged at this time. Keeps `shown` at
     /// its watermark, and gives the next offset.
     fn release(
@@ -386,6 +397,8 @@ pub struct Graph {
     pub(crate) identify: Option<keeping::Identify>,
     /// The places in `stores` of those that each process has made.
     pub(crate) processes: Vec<Range<usize>>,
+    /// The stage and the input's clock of each process that announces its keys.
+    pub(crate) announcing_inputs: Vec<(usize, Watermark)>,
     pub(crate) table_joins: Vec<keeping::TableJoin>,
     /// The part of its inputs that it takes.
     pub span: InputSpan,

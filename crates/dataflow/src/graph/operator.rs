@@ -104,6 +104,16 @@ impl<T> Downstream<T> {
         });
     }
 
+    /// The same for an operator that lets only scouted batches pass.
+    pub fn pass_scouted(&self, consumer: impl Fn(&mut RunAhead<'_>, Batch<T>) + 'static) {
+        self.attach_batches(move |run, mut batch| {
+            if run.is_scouting() {
+                consumer(run, std::mem::take(&mut batch));
+            }
+            batch
+        });
+    }
+
     /// Runs a batch ahead as far as it can go.
     pub fn push_batch(&self, run: &mut RunAhead<'_>, mut batch: Batch<T>)
     where
@@ -112,7 +122,7 @@ impl<T> Downstream<T> {
         if let Some(consumer) = self.0.batch_consumer.get().filter(|_| !batch.is_empty()) {
             batch = consumer(run, batch);
         }
-        if !batch.is_empty() && self.is_attached() {
+        if !batch.is_empty() && self.is_attached() && !run.is_scouting() {
             run.held.push(Box::new(HeldRows { rows: batch.into_iter(), outlet: self.clone() }));
         }
     }

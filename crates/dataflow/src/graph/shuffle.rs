@@ -8,6 +8,7 @@ use tagline_state::encoding::{DecodeError, put, take};
 use tagline_state::schema::codec::Codec;
 use tagline_state::schema::stored_type::StoredType;
 
+use super::batch::RunAhead;
 use super::{Graph, InputGroup, OperatorContext};
 use crate::watermark::Watermark;
 
@@ -15,6 +16,9 @@ use crate::watermark::Watermark;
 /// given a step.
 pub(crate) type Receiver =
     Box<dyn Fn(Option<&mut OperatorContext>, &mut &[u8]) -> Result<(), DecodeError>>;
+
+/// Takes the same from the front of a slice, and has the event scouted.
+pub(crate) type Scouter = Box<dyn Fn(&mut RunAhead<'_>, &mut &[u8]) -> Result<(), DecodeError>>;
 
 /// Takes the same from the front of a slice, and gives the hash by which it was sent.
 pub(crate) type Router = Box<dyn Fn(&OperatorContext, &mut &[u8]) -> Result<u32, DecodeError>>;
@@ -39,6 +43,7 @@ pub struct Shuffle {
     /// The least watermark of all senders, as of the events that have been pushed on.
     pub received: Watermark,
     pub receive: Receiver,
+    pub(crate) scout: Scouter,
     pub hash_next: Router,
     pub event: StoredType,
     pub codec: Codec,

@@ -86,6 +86,11 @@ impl<K: Key, L: Data> Keyed<K, L> {
         self.stream.graph.borrow_mut().read_stamps(clock);
         let Self { stream, key_of, shuffle, .. } = self;
         let next = stream.sibling();
+        let (outlet, present) = (next.outlet.clone(), clock.clone());
+        stream.outlet.pass_scouted(move |run, batch| {
+            let batch = run.filter_map(batch, |row| Some((row.event, present.get())));
+            outlet.push_batch(run, batch);
+        });
         let (outlet, clock) = (next.outlet.clone(), clock.clone());
         stream
             .outlet

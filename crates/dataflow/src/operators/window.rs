@@ -145,7 +145,9 @@ impl<K: Key, T: 'static> Keyed<K, T> {
         let (for_events, for_batches) = (singly.clone(), singly.clone());
         stream.outlet.attach(move |step, event| for_events.push(step, event));
         stream.outlet.pass_batches(move |run, batch| {
-            PaneAggregator::hold(&shared.0, run, batch, &shared.1, &for_batches);
+            if !run.is_scouting() {
+                PaneAggregator::hold(&shared.0, run, batch, &shared.1, &for_batches);
+            }
         });
         singly.attach_in_order(move |step, event| {
             if late_event == LateEvent::Merges

@@ -106,13 +106,16 @@ impl<T: Data> Stream<T> {
             (next.outlet.clone(), (route.clone(), key_of.clone(), sampler.clone()));
         self.outlet.attach_batches(move |run, mut batch| {
             let (route, key_of, sampler) = &shared;
-            let Some(&Route { partitions, stamps: None, .. }) = route.get() else { return batch };
+            let may_pass = |route: &&Route| route.stamps.is_none() || run.is_scouting();
+            let Some(&Route { partitions, .. }) = route.get().filter(may_pass) else {
+                return batch;
+            };
             let (mut key, here) = (Vec::with_capacity(KEY_BYTES), run.partition());
             let misplaced = Vec::from_iter(batch.extract_if(.., |row| {
                 run.origin.move_to(row.offset);
                 spell_key(&mut key, &key_of(&row.event));
                 let is_placed = partitioner.partition(&key, partitions) == here;
-                if is_placed {
+                if is_placed && !run.is_scouting() {
                     sampler.borrow_mut().note(&key, partitioner, here, partitions);
                 }
                 !is_placed

@@ -26,6 +26,7 @@ use tagline_state::schema::stored_type::StoredType;
 use tagline_state::{Data, Key, Time};
 
 use crate::api::Stream;
+use crate::graph::batch::{Row, RunAhead};
 use crate::graph::shuffle::{Shuffle, ShuffleMode};
 use crate::graph::{InputGroup, OperatorContext, StreamRecord};
 use crate::watermark::Watermark;
@@ -119,6 +120,13 @@ impl<T: Data> Stream<T> {
             }
             Ok(())
         });
+        let (outlet, clock, decoder) = (next.outlet.clone(), received.clone(), codec.clone());
+        let scout = Box::new(move |run: &mut RunAhead<'_>, input: &mut &[u8]| {
+            let EventHead { time, form, .. } = EventHead::take(&clock, input)?;
+            let row = Row { offset: run.origin.offset, time, event: decoder.take(form, input)? };
+            outlet.push_batch(run, vec![row]);
+            Ok(())
+        });
         let hash_of = Rc::new(RefCell::new(hash_of));
         let (hasher, clock, decoder) = (hash_of.clone(), received.clone(), codec.clone());
         let hash_next = Box::new(move |step: &OperatorContext, input: &mut &[u8]| {
@@ -138,6 +146,7 @@ impl<T: Data> Stream<T> {
             sent: self.clock,
             received: received.clone(),
             receive,
+            scout,
             hash_next,
             event: StoredType::of::<T>(),
             codec: codec.clone(),

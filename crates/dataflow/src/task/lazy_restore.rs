@@ -5,7 +5,8 @@
 //! builds its indexes in memory from them a little in each turn. An
 //! event whose entry is not here is deferred, with all that comes after it, and the task takes no more
 //! input and does not commit until the entries have been [supplied](Task::supply). All that one turn's
-//! input lacks is fetched at once, so that costs one round trip to the task's own shard.
+//! input lacks is fetched at once, so that costs one round trip to the task's own shard. After that, the task
+//! [scouts](super::scout) its input, so that events seldom wait.
 
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ use tagline_state::Changelog;
 const SWEEP_SPILL_BLOCKS: usize = 512;
 /// A task that is building its indexes has a turn this often, even if it has no input.
 const INDEXING_INTERVAL: Duration = Duration::from_millis(1);
+/// While input is left over after each turn, it waits this much longer. Indexing then takes a few percent of its time.
+const CATCH_UP_PAUSE: Duration = Duration::from_millis(20);
 
 /// Whether it has any store that is fetched on demand.
 fn can_start_early(changelog: &Changelog) -> bool {
@@ -65,7 +68,9 @@ impl Task {
 
     /// Goes on building the index of one store from the sealed ones that it has read, and then adopting blocks.
     pub(super) fn build_indexes(&mut self, now: Duration) {
-        if self.indexing_due.is_some() {
+        let Some(due) = self.indexing_due else { return };
+        let may_pause = self.is_catching_up && now < due + CATCH_UP_PAUSE;
+        if !(may_pause && self.changelog.arenas().any(|arena| arena.has_staged())) {
             let has_more = self.changelog.arenas().any(|mut arena| arena.enter_some_staged());
             let has_more = has_more || self.adopt_inherited_blocks();
             self.indexing_due = has_more.then_some(now + INDEXING_INTERVAL);
@@ -91,6 +96,7 @@ impl Task {
             true => self.changelog.supply_page(fetch, slices.first().map(|it| &it.data[..])),
             false => self.changelog.supply(fetch, &commits_in(slices)?)?,
         };
+        self.scout.note_answer(self.changelog.fetch_counts());
         is_enough.then_some(()).ok_or(TaskError::Lost(fetch.ancestor.unwrap_or(self.markers.tag())))
     }
 

@@ -36,6 +36,7 @@ mod positions;
 mod ranks;
 mod returned_rejects;
 mod room;
+mod scout;
 mod sorter;
 mod sources;
 mod span;
@@ -46,6 +47,7 @@ mod turn;
 mod urgency;
 mod watermark_catch_up;
 mod watermarks;
+mod waves;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -80,9 +82,11 @@ use meter::Meter;
 use operator_chain::OperatorChain;
 use plan::TaskPlan;
 use positions::Positions;
+use scout::Scout;
 use sorter::Sorter;
 use watermark_catch_up::CatchUp;
 use watermarks::{WatermarkMerger, WatermarkSender, stagger};
+use waves::Waves;
 
 pub use crate::error::TaskError;
 pub(crate) use crate::graph::outbox::Part;
@@ -134,7 +138,11 @@ pub struct Task {
     pub(crate) restored_bytes: u64,
     /// Set while it may have indexes to build.
     indexing_due: Option<Duration>,
+    /// Whether its last turn left input over while it had those.
+    is_catching_up: bool,
     last_replayed: Position,
+    scout: Scout,
+    waves: Waves,
 }
 
 impl Task {
@@ -286,6 +294,9 @@ impl Task {
             restored_slices: 0,
             restored_bytes: 0,
             indexing_due: None,
+            is_catching_up: false,
+            scout: Scout::default(),
+            waves: Waves::default(),
             last_replayed: Position::default(),
             announcement_senders: AnnouncementSender::all(&planned, &lanes, number),
             announcement_receiver,

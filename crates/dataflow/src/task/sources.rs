@@ -10,7 +10,9 @@ use tagline_log::{ClockLead, Slice};
 use tagline_state::Time;
 
 use super::operator_chain::{OperatorChain, settle};
+use super::scout::MAX_MISSES_AHEAD;
 use super::{Origin, StreamRecord, TaskError};
+use crate::graph::batch::Scouting;
 use crate::graph::{OperatorContext, Unpacked, position_of};
 use crate::message::{Message, WatermarkCap};
 
@@ -126,6 +128,34 @@ impl OperatorChain {
         self.graph.inlets[inlet].intake.run_ahead(step);
         self.release(step, source, &mut offset, end);
         Ok(offset)
+    }
+
+    /// Scouts a slice from offset `start` on.
+    pub fn scout(
+        &mut self,
+        step: &mut OperatorContext,
+        source: SourceSlice<'_>,
+        start: u64,
+        unpacker: &mut Unpacker,
+        scouting: &mut Scouting,
+    ) -> Result<(), TaskError> {
+        let SourceSlice { inlet, slice: slice @ Slice { mark, .. }, .. } = source;
+        let (batch, end) = (Batch::parse(&slice.data)?, mark.end_offset());
+        if !self.fits_a_batch(slice, batch) {
+            return Ok(());
+        }
+        let mut records = unpack_from(unpacker, batch, (start - mark.offset) as u32)?;
+        let intake = &mut self.graph.inlets[inlet].intake;
+        for offset in (start..end).step_by(BATCH_RECORDS as usize) {
+            step.origin = Some(source.origin(offset));
+            let count = BATCH_RECORDS.min(end - offset) as usize;
+            let is_whole =
+                intake.scout(step, &mut records, count, mark.logged_ms as Time, scouting)?;
+            if !is_whole || scouting.misses >= MAX_MISSES_AHEAD {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Adds the partition's next slices to the batch, as far as they end by offset `limit`.

@@ -15,7 +15,7 @@ use crate::graph::{InputGroup, position_of};
 use crate::task::operator_chain::keep_received_clocks;
 
 /// The events of each feed that one turn takes, and the least that it does for event time.
-const TURN_FUEL: usize = 512;
+pub(super) const TURN_FUEL: usize = 512;
 /// What a feed gets while event time has work left over, which thus cannot pile up without bound.
 const RATIONED_FUEL: usize = 32;
 /// Going on with a batch means unpacking it again, so it is not cut into more turns than this.
@@ -37,18 +37,25 @@ impl Task {
         // A turn that finds events deferred takes no others, so that a commit can follow it.
         let takes_input = !self.step.is_deferring();
         let earlier_items = self.step.outbox.items();
+        // Deferred events wait for every fetch, so any more would only prolong that.
+        if takes_input {
+            self.scout(unpacker);
+        }
+        self.start_wave();
         self.run_deferred();
         let is_closing = self.is_finishing_to_close();
         while let Some(feed) = self.inputs.feed_after(served).filter(|_| takes_input && !is_closing)
         {
             served = Some(feed);
             self.step.fuel = if is_behind { RATIONED_FUEL } else { TURN_FUEL };
-            let mut position = Time::MIN;
-            while self.step.fuel > 0 && !self.is_blocked() && !self.step.awaits_schema() {
-                let Some(slice) = self.inputs.queues.get_mut(&feed).and_then(VecDeque::pop_front)
-                else {
-                    break;
-                };
+            let (mut position, mut portions) = (Time::MIN, self.first_portion());
+            while (self.step.fuel > 0 || !is_behind && self.refuel(&mut portions))
+                && !self.is_blocked()
+                && !self.step.awaits_schema()
+            {
+                let queue = self.inputs.queues.get_mut(&feed);
+                let queue = queue.filter(|queue| !self.scout.holds_back(feed, queue));
+                let Some(slice) = queue.and_then(VecDeque::pop_front) else { break };
                 if self.handover.has_ended_for(&slice, &self.inputs) {
                     continue;
                 }
@@ -120,6 +127,8 @@ impl Task {
         keep_received_clocks(&self.lanes, &mut self.received);
         self.watermark_senders.iter_mut().for_each(|it| it.read_clock(now));
         self.step.outbox.state_bytes = self.changelog.pending_bytes();
+        self.end_wave(!takes_input);
+        self.is_catching_up = self.indexing_due.is_some() && self.has_ready_input();
         Ok(())
     }
 
@@ -131,8 +140,7 @@ impl Task {
                 return due;
             }
         }
-        let has_input = self.has_backlog() && !self.step.awaits_schema();
-        match (self.is_blocked() || self.step.is_deferring(), has_input) {
+        match (self.is_blocked() || self.step.is_deferring(), self.has_ready_input()) {
             (true, _) => None,
             (false, true) => Some(Duration::ZERO),
             (false, false) => {
@@ -140,6 +148,15 @@ impl Task {
                 wakes.chain(self.clock_jump_check.deadline()).chain(self.indexing_due).min()
             }
         }
+    }
+
+    /// Whether a turn could take or scout any of what it was offered.
+    fn has_ready_input(&self) -> bool {
+        let is_ready = |(&feed, queue): (_, &VecDeque<_>)| {
+            !queue.is_empty() && !self.scout.is_holding_back(feed, queue)
+                || self.scout.has_work(feed, queue)
+        };
+        self.inputs.queues.iter().any(is_ready) && !self.step.awaits_schema()
     }
 
     /// Whether markers have to go out before it does any more.

@@ -351,12 +351,19 @@ impl Rehearsal {
 
     /// Gives each task one turn and at most one marker, and says whether there is more to do.
     pub fn step(&mut self) -> bool {
+        self.step_answering(true)
+    }
+
+    /// The same, in which the log may leave what the tasks have asked for unanswered.
+    fn step_answering(&mut self, answers: bool) -> bool {
         let before = self.stamp;
         let mut tasks = std::mem::take(&mut self.tasks);
         for reader in &mut tasks {
             self.catch_up_with_parents(reader).unwrap_or_else(|fault| panic!("{fault}"));
             self.offer(reader);
-            supply(&self.log, &mut reader.task).unwrap_or_else(|fault| panic!("{fault}"));
+            if answers {
+                supply(&self.log, &mut reader.task).unwrap_or_else(|fault| panic!("{fault}"));
+            }
             if self.turn(reader).unwrap_or_else(|fault| panic!("{fault}")) {
                 self.offer(reader);
             }

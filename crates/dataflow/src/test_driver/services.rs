@@ -35,6 +35,23 @@ pub(super) fn tell_of_schema(registry: &BTreeMap<SchemaId, SchemaTexts>, task: &
 }
 
 impl Rehearsal {
+    /// Runs the job, but answers fetches only when no task can do anything else. Gives how often that was.
+    #[doc(hidden)]
+    pub fn run_counting_round_trips(&mut self) -> usize {
+        let (mut round_trips, mut is_stalled) = (0, false);
+        loop {
+            let before = self.stamp;
+            if !self.step_answering(is_stalled) {
+                return round_trips;
+            }
+            let mut tasks = self.tasks.iter().map(|reader| &reader.task);
+            is_stalled = self.stamp == before
+                && tasks.clone().any(Task::is_fetching)
+                && tasks.all(|task| task.due().is_none_or(|due| due > self.now));
+            round_trips += usize::from(is_stalled);
+        }
+    }
+
     /// Puts a schema in the registry, for sources that read [with schemas](crate::Source::with_schemas).
     pub fn register_schema(&mut self, id: SchemaId, schema: SchemaTexts) {
         self.schemas.insert(id, schema);

@@ -69,6 +69,12 @@ pub fn cramped(job: Rehearsal) -> Rehearsal {
     job.with_memory(Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::TINY, 7))
 }
 
+/// The same with small blocks, and keys that do not collide.
+pub fn job_with_many_blocks(sql: &str) -> Rehearsal {
+    let sizes = Sizes { block_bytes: 256, decoded_bytes: 1_000, ..Sizes::USUAL };
+    job(sql).with_memory(Memory::new(Budget::new(usize::MAX), Box::<Pages>::default(), sizes, 7))
+}
+
 /// Logs a tick at this time, as a cluster does every second.
 pub fn pass_log_time(job: &mut Rehearsal, time: i64) {
     job.set_log_time(time);

@@ -24,6 +24,7 @@ mod nested;
 mod over;
 mod refusals;
 mod replacing;
+mod round_trips;
 mod stacked;
 mod stored_plans;
 mod tables;

@@ -138,6 +138,10 @@ impl Blocks {
         self.unknown
     }
 
+    pub fn resident_bytes(&self) -> usize {
+        self.resident_bytes
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let lists = self.blocks.capacity() * size_of::<Block>() + self.evictable.capacity() * 8;
         self.resident_bytes + lists + self.last_read.1.capacity()

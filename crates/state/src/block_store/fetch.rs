@@ -4,6 +4,7 @@
 //! if it has the length and the checksum that its index gave.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::take;
 
 use tagline_log::Stamp;
 
@@ -15,6 +16,12 @@ use crate::encoding::{DecodeError, Time};
 /// A replay that keeps only indexes still keeps the newest of so many parts of the blocks, which most events ask for.
 const KEPT_PARTS: u64 = 16;
 
+/// Blocks that are fetched on a guess are looked for among so many times as many, on each side.
+const NEARBY_SPREAD: usize = 16;
+
+/// So many batched keys are looked up together.
+const NOTED_KEYS: usize = 64;
+
 /// Consecutive markers of a changelog, by the stamps of the first and the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Span {
@@ -22,13 +29,52 @@ pub struct Span {
     pub through: Stamp,
 }
 
+/// What the announcement of a key does while some blocks are only in the log. Unless it is exact, it says that the key
+/// cannot be used now.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Announcing {
+    /// It looks the key up, and asks for its block.
+    #[default]
+    Exact,
+    /// It only starts the cache misses of that lookup.
+    Warming,
+    /// It starts them, and the lookups of many keys are made together later.
+    Batched,
+}
+
+/// How many reads of the log some stores have asked for.
+#[derive(Clone, Copy, Default)]
+pub struct FetchCounts {
+    /// In all.
+    pub asked: u64,
+    /// Those of them that have not been answered.
+    pub awaited: u64,
+}
+
+impl std::iter::Sum for FetchCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        let add =
+            |a: Self, b: Self| Self { asked: a.asked + b.asked, awaited: a.awaited + b.awaited };
+        counts.fold(Self::default(), add)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Fetches {
     /// Each span that has been asked for and not supplied, with a block that it must have or describe.
     awaited: BTreeMap<Span, u64>,
     unsent: VecDeque<Span>,
+    /// How many spans have been asked for in all.
+    asked: u64,
+    /// The last block for which one was.
+    last_asked: Option<u64>,
     /// Whether a key that was announced since this was last cleared is not here yet.
     has_missed: bool,
+    announcing: Announcing,
+    /// The fingerprint of each [batched](Announcing::Batched) key that has yet to be looked up, and its end in `noted_keys`.
+    noted: Vec<(u32, usize)>,
+    noted_keys: Vec<u8>,
+    noted_misses: u64,
 }
 
 impl Fetches {
@@ -39,6 +85,7 @@ impl Fetches {
     fn ask(&mut self, span: Span, number: u64) {
         if self.awaited.insert(span, number).is_none() {
             self.unsent.push_back(span);
+            (self.asked, self.last_asked) = (self.asked + 1, Some(number));
         }
     }
 }
@@ -52,20 +99,59 @@ impl BlockStore {
 
     /// Asks for the key's block, if it has one that is only in the log. Says whether the key can be used now.
     /// Once nothing is only in the log, it starts the cache misses of a lookup instead.
+    #[inline]
     pub fn prefetch(&mut self, key: &[u8]) -> bool {
-        if !self.is_all_here() {
-            return self.fetch_block_of(key) & self.prefetch_inbox(key);
+        let (fingerprint, is_all_here) = (self.fingerprint(key), self.is_all_here());
+        if !is_all_here && self.fetches.announcing == Announcing::Exact {
+            return self.fetch_key(key, fingerprint);
         }
-        let fingerprint = self.fingerprint(key);
         self.index.prefetch(fingerprint);
         self.cold.warm(fingerprint);
-        true
+        if !is_all_here && self.fetches.announcing == Announcing::Batched {
+            let Fetches { noted, noted_keys, .. } = &mut self.fetches;
+            noted_keys.extend_from_slice(key);
+            noted.push((fingerprint, noted_keys.len()));
+            if noted.len() == NOTED_KEYS {
+                self.fetch_noted();
+            }
+        }
+        is_all_here
+    }
+
+    fn fetch_key(&mut self, key: &[u8], fingerprint: u32) -> bool {
+        // Only a key that has an entry can have that moved to the inbox.
+        let Some(number) = self.block_of(fingerprint) else { return true };
+        self.fetch_announced(number) & self.prefetch_inbox(key)
+    }
+
+    fn fetch_noted(&mut self) {
+        let Fetches { noted, noted_keys, .. } = &mut self.fetches;
+        let (mut noted, mut keys, mut start) = (take(noted), take(noted_keys), 0);
+        for (fingerprint, end) in noted.drain(..) {
+            let is_here = self.fetch_key(&keys[start..end], fingerprint);
+            (start, self.fetches.noted_misses) =
+                (end, self.fetches.noted_misses + u64::from(!is_here));
+        }
+        keys.clear();
+        (self.fetches.noted, self.fetches.noted_keys) = (noted, keys);
+        self.fetches.has_missed = false;
+    }
+
+    /// Sets what [`BlockStore::prefetch`] does from now on. Gives how many of the keys that it had batched were missing.
+    pub fn set_announcing(&mut self, announcing: Announcing) -> u64 {
+        if std::mem::replace(&mut self.fetches.announcing, announcing) == Announcing::Batched {
+            self.fetch_noted();
+        }
+        take(&mut self.fetches.noted_misses)
     }
 
     /// Asks for the key's block, if that is only in the log. Says whether the key can be used now.
     pub(super) fn fetch_block_of(&mut self, key: &[u8]) -> bool {
-        let block = self.block_of(self.fingerprint(key));
-        let is_missed = block.is_some_and(|number| self.fetch_if_absent(number));
+        self.block_of(self.fingerprint(key)).is_none_or(|number| self.fetch_announced(number))
+    }
+
+    fn fetch_announced(&mut self, number: u64) -> bool {
+        let is_missed = self.fetch_if_absent(number);
         self.fetches.has_missed |= is_missed;
         !is_missed
     }
@@ -79,9 +165,28 @@ impl BlockStore {
         }
     }
 
+    /// Asks for up to so many of the blocks near the last that it has asked for, if it has since the last call. Later
+    /// ones come first.
+    pub fn fetch_nearby(&mut self, most: usize) {
+        let Some(last) = self.fetches.last_asked else { return };
+        // A test's small sizes must leave most blocks in the log.
+        let most = most.min(4 * self.sizes().index_blocks);
+        let (live, reach) = (self.ring.live(), most * NEARBY_SPREAD);
+        let near = (last + 1..live.end).take(reach).chain((live.start..last).rev().take(reach));
+        near.filter(|&number| self.fetch_if_absent(number)).take(most).for_each(drop);
+        self.fetches.last_asked = None;
+    }
+
+    /// How many stretches of the changelog and pages of its archive it has asked for.
+    pub fn fetch_counts(&self) -> FetchCounts {
+        let Fetches { asked, awaited, .. } = &self.fetches;
+        let spans = FetchCounts { asked: *asked, awaited: awaited.len() as u64 };
+        self.archive.iter().map(|it| it.fetch_counts()).chain([spans]).sum()
+    }
+
     /// Whether any key that was [announced](BlockStore::prefetch) since the last call must be waited for.
     pub fn take_missed(&mut self) -> bool {
-        std::mem::take(&mut self.fetches.has_missed) && self.is_fetching()
+        take(&mut self.fetches.has_missed) && self.is_fetching()
     }
 
     /// Says whether the block is only in the log, and if so asks for it.
@@ -152,7 +257,7 @@ impl BlockStore {
                 let bytes = &mut assembled.1;
                 bytes.extend_from_slice(piece);
                 if bytes.len() == summary.bytes as usize && checksum(bytes) == summary.checksum {
-                    self.ring.set_body(number, Body::InMemory(std::mem::take(bytes)));
+                    self.ring.set_body(number, Body::InMemory(take(bytes)));
                     tracing::debug!(number, "fetched a block of state");
                     if number < self.cold.end {
                         self.ring.spill_block(number);

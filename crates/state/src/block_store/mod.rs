@@ -57,6 +57,7 @@ pub use archive::{ArchiveStep, Drained, Page};
 pub use cutoff::{Backlog, ExpireBy};
 pub(crate) use entry::Entry;
 pub(crate) use fetch::Span;
+pub use fetch::{Announcing, FetchCounts};
 pub(crate) use handover::CopiedBlocks;
 
 /// A map of bytes whose entries are appended to blocks, which need not stay in memory.
@@ -441,6 +442,11 @@ impl BlockStore {
     /// The number that the next new block will get.
     pub(crate) fn next_block(&self) -> u64 {
         self.ring.live().end
+    }
+
+    /// The part of its memory that it could move to the cache.
+    pub fn spillable_bytes(&self) -> usize {
+        self.ring.resident_bytes()
     }
 
     /// Moves some blocks to the cache if the worker is over its budget.

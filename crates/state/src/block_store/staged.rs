@@ -3,13 +3,15 @@
 //!
 //! Entering them as they come would miss the processor's cache once for each, while all events wait. So they are only
 //! appended to *groups* of a few thousand, by their low bits, and the task starts. A lookup then scans its group, which
-//! takes microseconds. Meanwhile the groups are entered one by one, each into the one part of the index that has its bits.
+//! takes microseconds. The first also makes a filter of the group, which spares that for nearly all absent keys.
+//! Meanwhile the groups are entered one by one, each into the one part of the index that has its bits.
 //!
 //! A staged item takes about as much memory as one in the index, but four times as much as one in a run. So a worker
 //! that is over its budget enters those of cold blocks a run at a time, before the task starts.
 //!
 //! A staged fingerprint already counts for its block's `indexed`, so no block is dropped that one leads to.
 
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 
 use super::BlockStore;
@@ -21,8 +23,44 @@ use crate::progress::ProgressCounter;
 /// With more, the ends of all groups would not fit in the processor's cache.
 const MAX_GROUPS: usize = 8192;
 
+/// With so many items for each word of a filter, it lets about 2% of absent fingerprints through.
+const ITEMS_PER_WORD: usize = 6;
+
 /// A fingerprint, and its block's distance from the first.
 type Item = [u32; 2];
+
+/// A Bloom filter that keeps each fingerprint's bits in one word.
+#[derive(Clone)]
+struct Filter(Box<[u64]>);
+
+impl Filter {
+    fn of<'a>(pages: impl Iterator<Item = &'a Vec<Item>> + Clone) -> Self {
+        let items: usize = pages.clone().map(Vec::len).sum();
+        let mut filter = Self(vec![0; items / ITEMS_PER_WORD + 1].into());
+        pages.flatten().for_each(|&[fingerprint, _]| {
+            let (word, bits) = filter.place(fingerprint);
+            filter.0[word] |= bits;
+        });
+        filter
+    }
+
+    #[inline]
+    fn place(&self, fingerprint: u32) -> (usize, u64) {
+        // The low bits are the same for the whole group, so the high ones must reach all of the hash.
+        let hash = u64::from(fingerprint.swap_bytes()).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let word = ((hash >> 48) * self.0.len() as u64) >> 16;
+        (
+            word as usize,
+            1 << ((hash >> 42) % 64) | 1 << ((hash >> 36) % 64) | 1 << ((hash >> 30) % 64),
+        )
+    }
+
+    #[inline]
+    fn may_have(&self, fingerprint: u32) -> bool {
+        let (word, bits) = self.place(fingerprint);
+        self.0[word] & bits == bits
+    }
+}
 
 pub(super) struct Staged {
     memory: Memory,
@@ -42,6 +80,10 @@ pub(super) struct Staged {
     runs: [Option<Run>; RUNS as usize],
     /// How many groups have been entered. They go in the order of a run's pages.
     entered: usize,
+    /// Each group's, once it has had a lookup.
+    filters: Vec<OnceCell<Filter>>,
+    /// The last fingerprint that was looked up in a group, and what was found. An event looks its key up several times.
+    last_scan: Cell<Option<(u32, Option<u32>)>>,
 }
 
 impl Staged {
@@ -58,12 +100,15 @@ impl Staged {
             run_items: Default::default(),
             runs: Default::default(),
             entered: 0,
+            filters: vec![OnceCell::new(); groups],
+            last_scan: Cell::new(None),
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
         let runs: usize = self.runs.iter().flatten().map(Run::memory_bytes).sum();
-        self.bytes + 2 * size_of_val(&*self.open_pages) + runs
+        let filters = self.filters.iter().filter_map(OnceCell::get).map(|it| size_of_val(&*it.0));
+        self.bytes + 3 * size_of_val(&*self.open_pages) + runs + filters.sum::<usize>()
     }
 
     fn count_pages(&mut self, change: isize) {
@@ -96,6 +141,9 @@ impl Staged {
 
     fn add(&mut self, block: u64, fingerprints: &[[u8; 4]]) {
         let distance = u32::try_from(block - self.cold.start).expect("no store has 2^32 blocks");
+        if self.last_scan.take().is_some() {
+            self.filters.fill(OnceCell::new());
+        }
         if let Some(run) = self.run_of(block) {
             self.run_items[run] += fingerprints.len();
             self.cold_blocks += 1;
@@ -120,20 +168,35 @@ impl Staged {
     /// The last block that has the fingerprint, unless that has gone to the index. It may have been forgotten.
     pub fn get(&self, fingerprint: u32) -> Option<u64> {
         let (group, probe) = (self.group_of(fingerprint), Probe::new(fingerprint));
-        let pages = self.full_pages[group].iter().chain([&self.open_pages[group]]);
-        // Comparing the distances as well lets this use vector instructions.
-        let items = pages.filter(|page| page.as_flattened().contains(&fingerprint)).flatten();
-        let staged = items.filter(|it| it[0] == fingerprint).map(|it| it[1]).max();
         if probe.order() >= self.entered_order() {
-            return staged.map(|distance| self.cold.start + u64::from(distance));
+            return self
+                .scan(group, fingerprint)
+                .map(|distance| self.cold.start + u64::from(distance));
         }
         let runs = self.runs.iter().flatten();
         let runs = runs.filter(|run| run.is_filling_page_of(&probe) || run.may_have(&probe));
         runs.filter_map(|run| run.get(&probe)).max()
     }
 
+    /// The greatest distance that a group has for the fingerprint.
+    fn scan(&self, group: usize, fingerprint: u32) -> Option<u32> {
+        if let Some((_, found)) = self.last_scan.get().filter(|it| it.0 == fingerprint) {
+            return found;
+        }
+        let pages = || self.full_pages[group].iter().chain([&self.open_pages[group]]);
+        let mut found = None;
+        if self.filters[group].get_or_init(|| Filter::of(pages())).may_have(fingerprint) {
+            // Comparing the distances as well lets this use vector instructions.
+            let items = pages().filter(|page| page.as_flattened().contains(&fingerprint)).flatten();
+            found = items.filter(|it| it[0] == fingerprint).map(|it| it[1]).max();
+        }
+        self.last_scan.set(Some((fingerprint, found)));
+        found
+    }
+
     fn take_next_group(&mut self) -> Vec<Vec<Item>> {
         let group = self.group_of((self.entered_order() as u32).reverse_bits());
+        self.filters[group].take();
         let (mut pages, last) = (
             std::mem::take(&mut self.full_pages[group]),
             std::mem::take(&mut self.open_pages[group]),
@@ -172,6 +235,11 @@ impl BlockStore {
     /// Enters a fraction of a millisecond's worth of staged fingerprints. Says whether there are more to enter now.
     pub fn enter_some_staged(&mut self) -> bool {
         (0..self.sizes().index_blocks.div_ceil(8)).all(|_| self.enter_staged_if_all_came())
+    }
+
+    /// Whether some of its fingerprints are not in its index yet.
+    pub fn has_staged(&self) -> bool {
+        self.staged.is_some()
     }
 
     /// Enters one group, unless there is none or more sealed indexes are to come.

@@ -156,3 +156,43 @@ fn no_cut_into_batches_and_no_takeover_after_any_commit_changes_a_result() {
         assert_eq!((difference, calm.len()), (None, disturbed.len()), "seed {seed}");
     }
 }
+
+/// As [`outcome_in`], with backlogs of thousands of events, in which a successor scouts far ahead and defers much.
+fn outcome_of_backlogs(define: fn(&mut Job), seed: u64, is_disturbed: bool) -> Vec<Event> {
+    let (mut job, cuts) = (rehearse(define, 1, 1), &mut SmallRng::seed_from_u64(!seed));
+    if is_disturbed {
+        let fingerprint_bits = [14, 32][cuts.random_range(0..2)];
+        let sizes = Sizes { fingerprint_bits, index_blocks: 16, ..Sizes::TINY };
+        let budget = Budget::new([0, usize::MAX][cuts.random_range(0..2)]);
+        job = job.with_memory(Memory::new(budget, Box::<Pages>::default(), sizes, 7));
+    }
+    let mut cluster = Scheduler::new(job, seed, if is_disturbed { 30 } else { 0 });
+    let (rng, mut time) = (&mut SmallRng::seed_from_u64(seed), 10_000);
+    for number in 0..5 {
+        let values = Vec::from_iter((0..4_000).map(|_| {
+            time += if rng.random_ratio(1, 2_000) { 700 } else { 0 };
+            format!("[{},{time},{number}]", rng.random_range(0..4 * KEYS))
+        }));
+        for batch in values.chunks(16 << cuts.random_range(0..8)) {
+            cluster.job().send_batch("in", 0, batch.iter().map(|it| (None, Some(it.as_bytes()))));
+        }
+        if is_disturbed {
+            cluster.drained().crash();
+            cluster.run(cuts.random_range(0..2_000));
+            cluster.drained().run_counting_round_trips();
+        }
+    }
+    cluster.drained().take("out")
+}
+
+#[test]
+fn nor_does_a_takeover_with_a_long_backlog() {
+    let jobs: [fn(&mut Job); 2] = [two_witnesses::<false>, two_witnesses::<true>];
+    for seed in 0..6 {
+        let define = jobs[seed as usize % 2];
+        let [calm, disturbed] = [false, true].map(|it| outcome_of_backlogs(define, seed, it));
+        assert!(calm.len() > 20_000, "seed {seed} made {} events", calm.len());
+        let difference = calm.iter().zip(&disturbed).find(|(one, other)| one != other);
+        assert_eq!((difference, calm.len()), (None, disturbed.len()), "seed {seed}");
+    }
+}

@@ -32,6 +32,7 @@ mod replacing;
 mod replay;
 mod rescaling;
 mod rewiring;
+mod round_trips;
 mod state;
 mod stored_types;
 mod tables;

@@ -85,6 +85,10 @@ impl Archive {
         self.pages.is_fetching()
     }
 
+    pub fn fetch_counts(&self) -> crate::FetchCounts {
+        self.pages.fetch_counts()
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let segments = self.directory.iter().count() * size_of::<Segment>();
         self.pages.memory_bytes() + self.writing.memory_bytes() + segments

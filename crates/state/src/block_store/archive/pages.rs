@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::super::blocks::{checksum, read_cached};
 use super::segment::{Address, listed_pages};
+use crate::FetchCounts;
 use crate::cache::Extent;
 use crate::memory::{Memory, Unavailable};
 
@@ -36,6 +37,8 @@ pub(super) struct Pages {
     /// For a head, the fingerprints whose pages are to be asked for once it has come. `None` stands for all.
     awaited: BTreeMap<Address, Vec<Option<u32>>>,
     unsent: VecDeque<Address>,
+    /// How many it has asked for in all.
+    asked: u64,
     resident_bytes: usize,
     /// When the next sweep is due, and how many pages the last one left.
     next_sweep: (Duration, usize),
@@ -45,7 +48,7 @@ pub(super) struct Pages {
 impl Pages {
     pub fn new(memory: Memory) -> Self {
         let (here, awaited, unsent, resident_bytes, next_sweep, buffer) = Default::default();
-        Self { memory, here, awaited, unsent, resident_bytes, next_sweep, buffer }
+        Self { memory, here, awaited, unsent, asked: 0, resident_bytes, next_sweep, buffer }
     }
 
     /// Says whether a page is here, and asks for it if not.
@@ -56,6 +59,7 @@ impl Pages {
         }
         self.awaited.entry(address).or_insert_with(|| {
             self.unsent.push_back(address);
+            self.asked += 1;
             Vec::new()
         });
         false
@@ -96,6 +100,10 @@ impl Pages {
 
     pub fn is_fetching(&self) -> bool {
         !self.awaited.is_empty()
+    }
+
+    pub fn fetch_counts(&self) -> FetchCounts {
+        FetchCounts { asked: self.asked, awaited: self.awaited.len() as u64 }
     }
 
     /// Takes a page that it has asked for, unless the log no longer has that.
