@@ -391,6 +391,11 @@ impl Worker {
         self.runners.values().map(|runner| runner.report().memory_bytes).sum()
     }
 
+    /// The part of that which its running tasks cannot move to the cache.
+    pub fn pinned_bytes(&self) -> u64 {
+        self.runners.values().map(Runner::pinned_bytes).sum()
+    }
+
     /// Whether it is time for [`Worker::poll_report`]. A sweep's reports go out together.
     pub fn has_reports(&self) -> bool {
         !self.reports.is_empty() && self.unswept.is_empty()

@@ -63,6 +63,12 @@ impl Task {
         (self.changelog.memory_bytes() + ranks + self.lanes.len() * LANE_BYTES) as u64
     }
 
+    /// The part of that which cannot go to the cache.
+    pub fn pinned_bytes(&self) -> u64 {
+        let spillable: usize = self.changelog.arenas().map(|it| it.spillable_bytes()).sum();
+        self.memory_bytes().saturating_sub(spillable as u64)
+    }
+
     /// The longest latency of the markers with output that were saved since the last call.
     pub fn take_latency(&mut self) -> Option<Duration> {
         self.meter.longest.take()

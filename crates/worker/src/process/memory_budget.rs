@@ -5,8 +5,8 @@
 //! budget, and whatever the tasks' own estimates do not explain is shared out among them.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use tagline_state::Budget;
@@ -14,6 +14,9 @@ use tagline_state::Budget;
 const PERIOD: Duration = Duration::from_millis(50);
 /// The process is held to this share of its budget. The rest is for bursts, such as a takeover.
 const AIM_PERCENT: u64 = 80;
+/// Standbys of its tasks' size would double what cannot leave memory. So it asks for none once that takes the second of
+/// these shares of its budget, until it is back under the first.
+const STANDBY_PERCENTS: [u64; 2] = [30, 40];
 
 /// The memory of this machine, or of this process's container if that is less.
 pub fn machine_memory_bytes() -> u64 {
@@ -46,19 +49,32 @@ pub(crate) struct ProcessBudget {
     process_bytes: AtomicU64,
     /// The sum of all tasks' own estimates.
     estimated_bytes: AtomicU64,
+    /// The part of that which running tasks cannot move to the cache.
+    pinned_bytes: AtomicU64,
+    is_crowded: AtomicBool,
 }
 
 /// One thread's part in a [`ProcessBudget`].
 pub(crate) struct ThreadBudget {
     gauge: Arc<ProcessBudget>,
     estimated_bytes: u64,
+    pinned_bytes: u64,
 }
 
 impl ProcessBudget {
     pub fn new(limit_bytes: u64) -> Arc<Self> {
         let (budget, idle_bytes) = (Budget::new(usize::MAX), process_bytes().unwrap_or_default());
         let (process_bytes, estimated_bytes) = (idle_bytes.into(), AtomicU64::default());
-        Arc::new(Self { budget, limit_bytes, idle_bytes, process_bytes, estimated_bytes })
+        let (pinned_bytes, is_crowded) = Default::default();
+        Arc::new(Self {
+            budget,
+            limit_bytes,
+            idle_bytes,
+            process_bytes,
+            estimated_bytes,
+            pinned_bytes,
+            is_crowded,
+        })
     }
 
     /// Measures the process for ever.
@@ -86,13 +102,24 @@ impl ProcessBudget {
 
 impl ThreadBudget {
     pub fn new(gauge: Arc<ProcessBudget>) -> Self {
-        Self { gauge, estimated_bytes: 0 }
+        Self { gauge, estimated_bytes: 0, pinned_bytes: 0 }
     }
 
-    /// Notes the sum of the estimates of this thread's tasks.
-    pub fn note_estimates(&mut self, bytes: u64) {
+    /// Notes the sum of the estimates of this thread's tasks, and how much of that its running ones have pinned.
+    pub fn note_estimates(&mut self, bytes: u64, pinned_bytes: u64) {
         let before = std::mem::replace(&mut self.estimated_bytes, bytes);
         self.gauge.estimated_bytes.fetch_add(bytes.wrapping_sub(before), Relaxed);
+        let before = std::mem::replace(&mut self.pinned_bytes, pinned_bytes);
+        self.gauge.pinned_bytes.fetch_add(pinned_bytes.wrapping_sub(before), Relaxed);
+    }
+
+    /// Whether workers like this one can also hold the indexes of standbys for tasks like its own.
+    pub fn has_room_for_standbys(&self) -> bool {
+        let ProcessBudget { limit_bytes, pinned_bytes, is_crowded, .. } = &*self.gauge;
+        let percent = STANDBY_PERCENTS[usize::from(!is_crowded.load(Relaxed))];
+        let has_room = pinned_bytes.load(Relaxed) <= limit_bytes / 100 * percent;
+        is_crowded.store(!has_room, Relaxed);
+        has_room
     }
 
     /// A task's part of the process, given its own estimate.
@@ -106,6 +133,23 @@ impl ThreadBudget {
 
 impl Drop for ThreadBudget {
     fn drop(&mut self) {
-        self.note_estimates(0);
+        self.note_estimates(0, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_whose_indexes_fill_half_of_its_aim_asks_for_no_standbys_until_they_have_shrunk() {
+        let process = ProcessBudget::new(1000);
+        let [mut one, mut other] = [(); 2].map(|()| ThreadBudget::new(process.clone()));
+        other.note_estimates(700, 200);
+        let has_room = [150, 250, 150, 50, 150].map(|pinned_bytes| {
+            one.note_estimates(300, pinned_bytes);
+            one.has_room_for_standbys()
+        });
+        assert_eq!(has_room, [true, false, false, true, true]);
     }
 }

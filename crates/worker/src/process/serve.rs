@@ -195,7 +195,7 @@ async fn drive(
         if has_changed {
             let duties = duties.borrow_and_update().clone();
             worker.assign(&mut session, &duties);
-            account.note_estimates(worker.memory_bytes());
+            account.note_estimates(worker.memory_bytes(), worker.pinned_bytes());
         }
         while let Some(event) = session.poll_event() {
             worker.handle_event(now, &mut session, &event);
@@ -206,13 +206,16 @@ async fn drive(
             break;
         }
         if worker.has_reports() {
-            account.note_estimates(worker.memory_bytes());
+            account.note_estimates(worker.memory_bytes(), worker.pinned_bytes());
         }
         while worker.has_reports()
             && let Ok(permit) = reports.try_reserve()
         {
             let (task, mut report) = worker.poll_report().expect("it has one");
             report.memory_bytes = account.share(report.memory_bytes);
+            if !account.has_room_for_standbys() {
+                report.on_demand_bytes = 0;
+            }
             task_metrics.post(task, &report);
             permit.send((task, report));
         }

@@ -117,6 +117,8 @@ pub(super) struct Runner {
     questions: Vec<(NodeId, OpenQuestion)>,
     pub timeliness: Timeliness,
     report: TaskReport,
+    /// As of the last sweep.
+    pinned_bytes: u64,
     /// When it is next due for a turn, if the worker has set an alarm for that.
     pub alarm: Option<Duration>,
     pub is_queued: bool,
@@ -161,6 +163,7 @@ impl Runner {
             questions: Vec::new(),
             timeliness: Timeliness::Starting,
             report: TaskReport { revision, ..TaskReport::default() },
+            pinned_bytes: 0,
             alarm: None,
             is_queued: false,
             queued_at: None,

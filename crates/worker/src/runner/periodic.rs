@@ -25,6 +25,11 @@ impl Runner {
         self.report.missed_nodes.clone_from(nodes);
     }
 
+    /// The memory that its task cannot do without, if that runs.
+    pub fn pinned_bytes(&self) -> u64 {
+        if matches!(self.state, State::Running(..)) { self.pinned_bytes } else { 0 }
+    }
+
     /// Tells the task the time, and says whether it needs a turn.
     pub fn pass_time(&mut self, now: Duration) -> bool {
         let (State::Running(..), Some(task)) = (&self.state, &mut self.task) else { return false };
@@ -36,6 +41,7 @@ impl Runner {
         if let Some(task) = &mut self.task {
             task.spill();
             self.report.memory_bytes = task.memory_bytes();
+            self.pinned_bytes = task.pinned_bytes();
         }
         self.report.awaited_schema = match &self.state {
             State::Running(live, _) => live.schema_fetch.as_ref().and_then(|it| it.obstacle()),
