@@ -225,11 +225,13 @@ impl TableCompaction {
     }
 
     /// Rare tags gain most from being moved, and cost least. Tags that are being trimmed can wait.
+    /// So can all, if their slices would have to come from the device: they lie all over the log.
     fn list_runs(&self, pages: &Pages) -> Vec<Piece> {
         let weigh = |runs: &[(_, _, Run)]| runs.iter().map(|(.., run)| run.weight).sum::<u64>();
         let mut by_tag: Vec<_> = self.runs.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).collect();
         by_tag.sort_by_cached_key(|runs| weigh(runs));
-        let (mut pieces, mut budget) = (Vec::new(), weigh(&self.runs) / RARE_SHARE);
+        let mut budget = if pages.disk.is_log_cold() { 0 } else { weigh(&self.runs) / RARE_SHARE };
+        let mut pieces = Vec::new();
         for runs in by_tag {
             let (tenancy, tag, ref sample) = runs[0];
             let trimmed = self.trims.of(tenancy, tag);

@@ -113,6 +113,10 @@ impl Disk for BallastedDisk {
         self.disk.begin_direct_write(file, range)
     }
 
+    fn is_log_cold(&self) -> bool {
+        self.disk.is_log_cold()
+    }
+
     fn end_direct_write(&self, file: FileName, range: Range<u64>) {
         self.disk.end_direct_write(file, range)
     }

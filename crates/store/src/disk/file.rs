@@ -137,6 +137,13 @@ impl FileDisk {
         Ok(file)
     }
 
+    fn note_direct_write(&self, name: FileName, offset: u64) {
+        self.read_ahead.lock().note_write(name, offset);
+        if is_wal(name) {
+            self.read_back.lock().begin_write();
+        }
+    }
+
     fn forget(&self, name: FileName) -> [Option<(Arc<File>, u64)>; 3] {
         let mut open = self.open.lock();
         open.changes += 1;
@@ -243,7 +250,7 @@ impl Disk for FileDisk {
         if !self.writes_directly || !direct::is_aligned(offset, data) {
             return self.write(name, offset, data);
         }
-        self.read_ahead.lock().note_write(name, offset);
+        self.note_direct_write(name, offset);
         match self.file(name, Access::Direct, true).and_then(|file| file.write_all_at(data, offset))
         {
             // The device has larger blocks, or the file is encrypted.
@@ -261,14 +268,18 @@ impl Disk for FileDisk {
     fn begin_direct_write(&self, name: FileName, range: Range<u64>) -> Option<Arc<File>> {
         let is_aligned = (range.start | range.end).is_multiple_of(ALIGNMENT as u64);
         let file = self.open.lock().get((name, Access::Direct)).filter(|_| is_aligned)?;
-        self.read_ahead.lock().note_write(name, range.start);
+        self.note_direct_write(name, range.start);
         Some(file)
     }
 
     fn end_direct_write(&self, name: FileName, range: Range<u64>) {
         if self.writes_directly && is_wal(name) {
-            self.read_back.lock().note_write(name, range);
+            self.read_back.lock().end_write(name, range);
         }
+    }
+
+    fn is_log_cold(&self) -> bool {
+        self.read_back.lock().is_behind()
     }
 
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()> {

@@ -6,6 +6,7 @@ mod direct;
 mod file;
 mod memory;
 mod read_back;
+mod write_times;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -134,6 +135,11 @@ pub trait Disk: Send + Sync {
 
     /// Takes note that the caller has made that write, or an [uncached](Disk::write_uncached) one, of a log's next pages.
     fn end_direct_write(&self, _file: FileName, _range: Range<u64>) {}
+
+    /// Whether much of the write-ahead log's newest part is only on the device, because that is or was slow.
+    fn is_log_cold(&self) -> bool {
+        false
+    }
 
     /// Makes a file at least this long, with zeros, creating it if need be.
     fn allocate(&self, file: FileName, len: u64) -> io::Result<()>;
