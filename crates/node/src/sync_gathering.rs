@@ -6,11 +6,15 @@
 //! or for [`Tuning::gather_time`] at most. Its followers are sent the round at once.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tagline_log::ShardId;
 
 use crate::tuning::Tuning;
+
+/// Writes wait for at most this part of a short beat.
+const MAX_SHARE: f64 = 0.4;
 
 #[derive(Default)]
 pub(crate) struct SyncGathering {
@@ -22,12 +26,14 @@ pub(crate) struct SyncGathering {
 }
 
 impl SyncGathering {
-    /// Notes a busy leader's round for the beat at this time.
-    pub fn begin(&mut self, beat_at: Duration, tuning: &Tuning) {
+    /// Notes a busy leader's round for this beat, which lasts until its next.
+    pub fn begin(&mut self, beat: Range<Duration>, tuning: &Tuning) {
+        let length = beat.end - beat.start;
+        let gather_time = tuning.gather_time.min(length.mul_f64(MAX_SHARE));
         // A peer's clock may be a little ahead.
-        self.since = beat_at.saturating_sub(tuning.gather_time);
-        self.until = beat_at + tuning.gather_time;
-        self.appended_at.retain(|_, at| *at + tuning.beat >= self.since);
+        self.since = beat.start.saturating_sub(gather_time);
+        self.until = beat.start + gather_time;
+        self.appended_at.retain(|_, at| *at + length >= self.since);
     }
 
     pub fn note_entries(&mut self, shard: ShardId, now: Duration) {
@@ -50,7 +56,7 @@ mod tests {
         let (mut gathering, tuning) = (SyncGathering::default(), Tuning::default());
         let mut round = |number, shards: &[u16]| {
             let beat_at = tuning.beat * number;
-            gathering.begin(beat_at, &tuning);
+            gathering.begin(beat_at..beat_at + tuning.beat, &tuning);
             shards.iter().for_each(|&it| gathering.note_entries(ShardId(it), beat_at));
             assert_eq!(gathering.held_until(beat_at + tuning.gather_time), None);
             gathering.held_until(beat_at).map(|it| it - beat_at)

@@ -15,6 +15,10 @@ pub struct Tuning {
     /// A leader that is busy starts one round of entries in this time. A longer one saves CPU, and
     /// adds to each commit: see journal/one-beat.md.
     pub beat: Duration,
+    /// Under load it halves its beat, for as long as its rounds still carry this much,
+    pub least_round_bytes: usize,
+    /// and at most so many times. See journal/a-shorter-beat.md.
+    pub max_beat_halvings: u32,
     /// The longest that writes wait after a beat for the entries of other shards.
     pub gather_time: Duration,
     /// An entry takes no more operations once it is this large.
@@ -55,6 +59,8 @@ impl Default for Tuning {
             proposals_in_flight: 8,
             proposal_slack_bytes: 32 << 10,
             beat: Duration::from_millis(2),
+            least_round_bytes: 12 << 10,
+            max_beat_halvings: 1,
             gather_time: Duration::from_micros(600),
             proposal_bytes: 2 << 20,
             value_log_bytes: 40 << 10,
@@ -80,6 +86,8 @@ impl Tuning {
             proposals_in_flight: 2,
             proposal_slack_bytes: 1 << 10,
             beat: Duration::from_micros(700),
+            least_round_bytes: 32,
+            max_beat_halvings: 2,
             gather_time: Duration::from_micros(250),
             proposal_bytes: 2 << 10,
             value_log_bytes: 100,

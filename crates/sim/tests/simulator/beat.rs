@@ -57,6 +57,16 @@ fn busy_shards_share_one_sync_for_each_beat_and_idle_ones_set_no_alarm() {
 }
 
 #[test]
+fn full_rounds_halve_the_beat_and_still_share_their_syncs() {
+    let tuning = Tuning { least_round_bytes: 100, max_beat_halvings: 1, ..Tuning::default() };
+    let (mut stage, writers) = cluster(tuning);
+    syncs_under_load(&mut stage, writers);
+    let syncs = syncs_under_load(&mut stage, writers);
+    assert!((190..=250).contains(&syncs), "{syncs} syncs");
+    stage.finish();
+}
+
+#[test]
 fn clocks_that_disagree_cost_only_syncs() {
     let (mut stage, writers) = cluster(Tuning::default());
     stage.set_clock(NODES[1], 1);

@@ -179,8 +179,8 @@ impl Replica {
         ) {
             raft.propose(Vec::new(), data).expect("a leader that stays takes proposals");
         }
-        if let Some(beat_at) = proposer.beat_started(cx.time()) {
-            cx.sync_gathering.begin(beat_at, &cx.tuning);
+        if let Some(beat) = proposer.beat_started(cx.time()) {
+            cx.sync_gathering.begin(beat, &cx.tuning);
         }
     }
 

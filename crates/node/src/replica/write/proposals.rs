@@ -4,6 +4,7 @@
 //! rides with a proposal and is answered after it, which proves that the answer is not stale.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tagline_log::backup::BackupStep;
@@ -121,13 +122,13 @@ impl Proposer {
     }
 
     /// See [`RoundPacer::beat_started`].
-    pub fn beat_started(&self, now: Duration) -> Option<Duration> {
+    pub fn beat_started(&self, now: Duration) -> Option<Range<Duration>> {
         self.pacer.beat_started(now)
     }
 
     fn start_round(&mut self, cx: &Context) -> bool {
         let is_full = self.queued_bytes >= cx.tuning.proposal_bytes;
-        self.pacer.admit(cx.now, cx.tuning.beat, is_full)
+        self.pacer.admit(cx.now, &cx.tuning, is_full)
     }
 
     /// The space that the next operation publishes to, if it is large and has only that one.
@@ -187,7 +188,7 @@ impl Proposer {
         let weight = weight(&operation, run_bytes, &cx.tuning);
         self.queued_bytes += weight;
         if !self.is_quiet() {
-            self.pacer.note_overlap(cx.time(), cx.tuning.beat);
+            self.pacer.note_overlap(cx.time(), &cx.tuning);
         }
         let queued = Queued { asker, operation, weight, left_out, since: cx.time() };
         if self.pause.must_hold(&queued.operation, cx.time()) {
@@ -304,6 +305,7 @@ impl Proposer {
         assert_eq!(done.index, index, "proposals commit in order");
         let latency = cx.time() - done.proposed_at;
         Phase::Commit.observe(latency);
+        self.pacer.note_commit(cx.time(), done.bytes, latency, &cx.tuning);
         cx.catch_up_throttle.note_commit(latency);
         let has_all_voters = state.members.voters.iter().all(|&it| it == cx.me || cx.is_heard(it));
         cx.health.commit_time.note_commit(latency, done.bytes, has_all_voters);

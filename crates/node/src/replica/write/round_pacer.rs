@@ -2,7 +2,7 @@
 //!
 //! A round costs every replica packets, wake-ups and a sync, and every reader a wake-up, however little it
 //! carries. Unpaced, rounds take whatever CPU is free. So a busy leader starts one on each beat, which is a
-//! multiple of [`Tuning::beat`](crate::Tuning::beat) on the wall clock. Since all leaders have the same beats, their
+//! multiple of its [length](beat_length) on the wall clock. Since all leaders have the same beats, their
 //! entries [share each node's sync](crate::sync_gathering).
 //!
 //! The wall clock gives only the phase, and waits are timed by the monotonic clock. So a wrong one costs
@@ -11,17 +11,23 @@
 //! A leader is busy while operations arrive behind entries in flight. A lone client that waits for each
 //! answer has nobody to share with, and is never held.
 
+mod beat_length;
+
+use std::ops::Range;
 use std::time::Duration;
 
+use self::beat_length::BeatLength;
 use crate::interface::Now;
+use crate::tuning::Tuning;
 
-/// A leader counts as busy for so many beats after an operation has found an entry in flight.
+/// A leader counts as busy for so many of the longest beats after an operation has found an entry in flight.
 const BUSY_BEATS: u32 = 4;
 /// A round that starts within this part of a beat before the next counts for that one too.
 const MIN_GAP_DIVISOR: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct RoundPacer {
+    beat_length: BeatLength,
     busy_until: Duration,
     /// The first beat after the last round.
     next_beat: Duration,
@@ -33,8 +39,13 @@ pub(super) struct RoundPacer {
 
 impl RoundPacer {
     /// Notes that an operation has arrived while an entry was in flight.
-    pub fn note_overlap(&mut self, now: Duration, beat: Duration) {
-        self.busy_until = now + beat * BUSY_BEATS;
+    pub fn note_overlap(&mut self, now: Duration, tuning: &Tuning) {
+        self.busy_until = now + tuning.beat * BUSY_BEATS;
+    }
+
+    /// Notes that an entry of so many bytes has committed, this long after it was proposed.
+    pub fn note_commit(&mut self, now: Duration, bytes: usize, latency: Duration, tuning: &Tuning) {
+        self.beat_length.note_commit(now, bytes, latency, tuning);
     }
 
     /// The time before which no round starts, if that is still to come.
@@ -42,14 +53,14 @@ impl RoundPacer {
         Some(self.next_beat).filter(|&it| now < it && now < self.busy_until)
     }
 
-    /// The beat of the round that has started at this very time, if it is a busy leader's.
-    pub fn beat_started(&self, now: Duration) -> Option<Duration> {
-        self.last_beat.filter(|_| self.last_round_at == Some(now))
+    /// From the beat of the round that has started at this very time until the next, if the leader is busy.
+    pub fn beat_started(&self, now: Duration) -> Option<Range<Duration>> {
+        self.last_beat.filter(|_| self.last_round_at == Some(now)).map(|at| at..self.next_beat)
     }
 
     /// Whether an entry may be proposed now. One that `is_full` always may, and does not use up a beat.
-    pub fn admit(&mut self, now: Now, beat: Duration, is_full: bool) -> bool {
-        let time = now.monotonic;
+    pub fn admit(&mut self, now: Now, tuning: &Tuning, is_full: bool) -> bool {
+        let (time, beat) = (now.monotonic, self.beat_length.get(tuning));
         if self.last_round_at == Some(time) {
             return true;
         } else if self.held_until(time).is_some() {
@@ -69,17 +80,15 @@ impl RoundPacer {
 mod tests {
     use super::*;
 
-    const BEAT: Duration = Duration::from_millis(2);
-
     /// The times in the first 100 ms at which a leader that always has work starts a round, in µs.
     fn rounds(is_busy: bool, wall_us: impl Fn(u64) -> u64) -> Vec<u64> {
-        let mut pacer = RoundPacer::default();
+        let (mut pacer, tuning) = (RoundPacer::default(), &Tuning::default());
         let starts = |&us: &u64| {
             let now = Now { monotonic: Duration::from_micros(us), wall_ns: 1000 * wall_us(us) };
             if is_busy {
-                pacer.note_overlap(now.monotonic, BEAT);
+                pacer.note_overlap(now.monotonic, tuning);
             }
-            pacer.admit(now, BEAT, false)
+            pacer.admit(now, tuning, false)
         };
         (0..100_000).step_by(50).filter(starts).collect()
     }
@@ -104,11 +113,11 @@ mod tests {
 
     #[test]
     fn a_full_entry_does_not_wait_for_the_beat() {
-        let mut pacer = RoundPacer::default();
+        let (mut pacer, tuning) = (RoundPacer::default(), &Tuning::default());
         let at = |us| Now { monotonic: Duration::from_micros(us), wall_ns: 1000 * us };
-        pacer.note_overlap(Duration::ZERO, BEAT);
-        assert!(pacer.admit(at(0), BEAT, false) && pacer.admit(at(0), BEAT, false));
-        assert!(!pacer.admit(at(1), BEAT, false) && pacer.admit(at(1), BEAT, true));
-        assert_eq!(pacer.held_until(at(2).monotonic), Some(BEAT));
+        pacer.note_overlap(Duration::ZERO, tuning);
+        assert!(pacer.admit(at(0), tuning, false) && pacer.admit(at(0), tuning, false));
+        assert!(!pacer.admit(at(1), tuning, false) && pacer.admit(at(1), tuning, true));
+        assert_eq!(pacer.held_until(at(2).monotonic), Some(tuning.beat));
     }
 }
