@@ -1,6 +1,7 @@
 # One beat for all leaders
 
 **Decision.** A busy leader starts one round on each multiple of 2 ms of the wall clock, and its node waits up to 0.6 ms for the other shards' entries before it syncs.
+Under a heavy load the beat is [now halved](a-shorter-beat.md).
 That took billing from 3.9 to 2.6 cores at 200,000 events/s, and from 6.8 to 5.9 at 2,000,000. **It costs about 0.9 ms of the p50.**
 The goals were 11 / 20 ms on 2.2 cores, and 10 / 25 ms on 4.5. Both are missed.
 
