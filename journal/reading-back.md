@@ -52,7 +52,14 @@ None of these runs met the plain spells of a quiet host, and the rule itself was
 
 In the third run, writing everything to the write-ahead log halved the number of syncs, from 1,355 a second to 702, and gave 83 / 139. That is too little to give up [value logs](value-logs.md) for.
 
+## The rule at work
+
+`bench/billing --rate 500000 --tasks 100 --partitions 50 --seconds 40 --attribution 10s --grace 2s --hold-disks 8` limits the cluster's writes for 20 s. The machine was busy, so only the counts mean anything.
+In the slowest of those seconds, the build before read 30 to 56 MB, and this one mostly 0 to 22. In a second run, the thread that reads back read nothing for over ten seconds, and then caught up.
+
+Both runs also had **one second in which queries fetched 190 MB,** about when state first expired. A few reads in a megabyte of a cold log fetch all of it. We did not trace who asked.
+
 ## What stands in the way
 
 In the worst seconds an outsider's sync of 4 KiB takes 46 to 105 ms, and a charge three to five times that, because it needs three commits in a row on that one disk. No saving of ours shortens such a sync by half.
-Fewer bytes might make spells rarer. Most are markers, and we found nothing in them to leave out. Filing was already spread over ticks, and was left as it is.
+Fewer bytes might make spells rarer. By our estimate most are markers, which we did not try to shrink. Filing was already spread over ticks, and was left as it is.
