@@ -21,6 +21,7 @@ Seconds with a move had a median p99 of 123 ms, and the others 76. There were th
 | A quarter of the nodes at most for that slower verdict | Whoever takes over gets slower too. |
 | One test for blaming the host, where there were two | It is 10 points more withheld time than the median peer's. |
 | A starved node is not tried again while its host withholds 30% | It replaces the 120 s. Withheld time still shows on a node that leads nothing, so no try is needed. |
+| Such a node also goes if its commits take twice as long as its peers', from 6 ms on | [On real machines](twelve-machines-raced.md) with quick disks, one that lost 41% of its cores had commits of 12.6 ms against 3.7. That is far below the floor of 100 ms, so it stayed, and the median second's p99 was 124 ms. |
 | Probation has a record of its own | Lost leads used to count as relapses, so a node that was frozen a few times could be out for 810 s at its first verdict. |
 
 Each sign now has one counter and one row in a table (`node/src/health/diagnosis.rs`). The code is no shorter, since the memory of spells takes the place of the rules that went.
@@ -33,11 +34,11 @@ That gives twice the verdicts that we saw on real machines. The job has 48 tasks
 | | before | after |
 | --- | --- | --- |
 | Verdicts | 35, 30, 39 | 7, 12, 5 |
-| Handovers | 273, 241, 357 | 44, 96, 33 |
+| Handovers | 273, 241, 357 | 46, 96, 33 |
 | Moves of tasks | 108, 40, 60 | 34, 76, 30 |
 | Most nodes sick at once | 6, 7, 6 | 4, 4, 3 |
 | Most of 49 shards led by one rack | 38, 28, 38 | 25, 27, 25 |
-| Seconds for which the worst host was in use | 3.6, 4.1, 0.7 | 10.6, 14.2, 0.6 |
+| Seconds for which the worst host was in use | 3.6, 4.1, 0.7 | 10.6, 11.0, 0.5 |
 
 The changes were not counted apart. Moves fell by only a third, and rose for one seed. Most of those that are left take the tasks off the three worst machines once.
 Four can be sick at once, because a node counts only the peers with which it shares a shard.

@@ -27,8 +27,10 @@ const CPU_BOUND_SLOW_SYNC_MS: u16 = 100;
 const SLOW_COMMIT_MS: u16 = 100;
 /// The host is blamed for slow syncs or commits if it withholds so much more of the CPU time than the peers' hosts do.
 const STARVED_PERCENT: u16 = 10;
-/// A starved node seems well as soon as it leads nothing. It is not tried again while its host withholds this much.
-const STILL_STARVED_PERCENT: u16 = 30;
+/// A host that withholds this much sets the tail of every second, although commits take only twice as long as the
+/// peers' do. Such a node seems well as soon as it leads nothing, so it is not tried again meanwhile.
+const BADLY_STARVED_PERCENT: u16 = 30;
+const BADLY_STARVED_COMMIT_MS: u16 = 6;
 /// What is left of a peer's slow spell after each period. It halves in seven seconds.
 const SPELL_DECAY: f32 = 0.99;
 
@@ -101,10 +103,12 @@ impl Health {
             && own.withheld_cpu_percent
                 >= median(peers, |peer| peer.withheld_cpu_percent).saturating_add(STARVED_PERCENT);
         let was_starved = known == Some(Symptom::StarvedOfCpu);
+        let usual_commit_ms = median(peers, |peer| peer.commit_ms);
+        let lags = own.commit_ms >= BADLY_STARVED_COMMIT_MS && own.commit_ms / 2 >= usual_commit_ms;
         let is_starved = is_host_to_blame
             && (has_slow_syncs
-                || is_worse(own.commit_ms, SLOW_COMMIT_MS, |peer| peer.commit_ms)
-                || was_starved && own.withheld_cpu_percent >= STILL_STARVED_PERCENT);
+                || is_far_worse(own.commit_ms, usual_commit_ms, SLOW_COMMIT_MS)
+                || own.withheld_cpu_percent >= BADLY_STARVED_PERCENT && (lags || was_starved));
         let is_paused = is_slow_alone(own.paused_ms, peers.iter().map(|peer| peer.paused_ms));
         // A few losses may be chance, but they are enough to show that known loss goes on.
         let was_lossy = known == Some(Symptom::LossyLinks);

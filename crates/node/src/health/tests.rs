@@ -180,3 +180,24 @@ fn every_symptom_costs_the_same_absence_which_grows_with_relapses_until_a_calm()
         assert_eq!(absences, [1000, 3000, 9000, 1000]);
     }
 }
+
+#[test]
+fn a_badly_starved_node_goes_for_commits_of_twice_its_peers_and_stays_out_while_it_is_starved() {
+    let is_sick_after_a_minute = |withheld_cpu_percent, commit_ms| {
+        let peer = HealthReport { withheld_cpu_percent: 20, commit_ms: 4, ..Default::default() };
+        let mut health = Health::default();
+        health.vitals.withheld_cpu_percent = withheld_cpu_percent;
+        for period in 1..=600 {
+            if health.times_sick == 0 {
+                health.commit_time.note_commit(Duration::from_millis(commit_ms), 1000, true);
+            }
+            health.end_period(period * PERIOD_TICKS, &[peer; 8]);
+        }
+        health.is_sick()
+    };
+    let scenes = [(55, 12), (55, 7), (25, 12)];
+    assert_eq!(
+        scenes.map(|(percent, ms)| is_sick_after_a_minute(percent, ms)),
+        [true, false, false]
+    );
+}
