@@ -11,6 +11,7 @@
 
 mod form_backoff;
 mod held;
+mod in_flight;
 mod job_latencies;
 mod merge;
 mod publisher;
@@ -197,7 +198,7 @@ impl Accumulator {
                     }
                 },
                 arrival = inbox.recv(), if pause.is_none() => first = arrival,
-                () = hurry.notified(), if pause.is_some() && !queue.is_blocked() => {}
+                () = hurry.notified(), if pause.is_some() && queue.can_be_hurried() => {}
                 () = async { sleep_until(started + due.unwrap_or_default()).await }, if due.is_some() => {}
             }
             let more = (0..inbox.len()).map_while(|_| inbox.try_recv().ok());

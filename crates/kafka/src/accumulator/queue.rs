@@ -4,8 +4,9 @@
 //! milliseconds, unless their producer can send nothing more until it has an answer.
 //!
 //! The log takes a merged item only if all its parts are new and in sequence. If one is a retry, the
-//! parts come back here and are sent singly. Nothing may overtake them meanwhile, so no command is
-//! sent behind one that has a merged item until that is answered.
+//! parts come back here and are sent singly. Their producers' next batches must not overtake them, so a command
+//! waits for the answer to one that has a merged item. It goes sooner only if a producer is blocked, and none of
+//! its batches [could overtake](super::in_flight).
 //!
 //! A batch that could hardly be answered before its producer gives up is refused. Otherwise an
 //! overloaded log would work only on such batches, while their retries aged behind them.
@@ -19,6 +20,7 @@ use tagline_log::{Failure, PublishItem, Published, Refusal};
 use tagline_metadata::Priority;
 
 use super::held::{Held, Sender};
+use super::in_flight::{InFlight, Waiting};
 use super::merge::{Merger, ProducedBatch, SMALL_BYTES, mergeable};
 use super::throttle::Throttle;
 
@@ -32,6 +34,8 @@ const MAX_COMMANDS_IN_FLIGHT: usize = 8;
 /// The least time between two commands of a busy stream.
 const NORMAL_LINGER: Duration = Duration::from_millis(5);
 const BULK_LINGER: Duration = Duration::from_millis(10);
+/// The least time from a command that has a merged item to one that is sent before its answer.
+const HURRIED_LINGER: Duration = Duration::from_micros(500);
 /// A stream is busy if so many batches came in one period, or of a bulk stream, so many bytes.
 const BUSY_PERIOD: Duration = Duration::from_millis(10);
 const BUSY_BATCHES: usize = 24;
@@ -72,22 +76,6 @@ struct Open<R> {
     undecided: usize,
 }
 
-struct Waiting {
-    batch: ProducedBatch,
-    /// Its submission's number, and its place in that.
-    origin: (u64, usize),
-    came: Duration,
-    expires: Duration,
-}
-
-struct InFlight {
-    sent: Duration,
-    bytes: usize,
-    batches: Vec<Waiting>,
-    /// How many of the batches each item stands for.
-    item_lens: Vec<usize>,
-}
-
 /// What came in the present [`BUSY_PERIOD`], and until when the last busy one counts.
 #[derive(Default)]
 struct Load {
@@ -96,6 +84,16 @@ struct Load {
     bytes: usize,
     busy_until: Duration,
     heavy_until: Duration,
+}
+
+/// Whether the next command is to go without waiting for the answers to merged ones.
+#[derive(Clone, Copy, PartialEq)]
+enum Haste {
+    /// No producer is known to be blocked.
+    None,
+    Wanted,
+    /// A batch that waits could overtake one that is in flight.
+    Unsafe,
 }
 
 /// `R` is handed back with each submission's fates.
@@ -111,6 +109,7 @@ pub struct Queue<R> {
     in_flight: VecDeque<InFlight>,
     finished: VecDeque<(R, Vec<AppendResult>)>,
     load: Load,
+    haste: Haste,
     lingers_until: Duration,
     throttled_until: Duration,
     throttle: Throttle,
@@ -131,6 +130,7 @@ impl<R> Default for Queue<R> {
             in_flight,
             finished,
             load,
+            haste: Haste::None,
             lingers_until: Duration::ZERO,
             throttled_until: Duration::ZERO,
             throttle,
@@ -158,7 +158,11 @@ impl<R> Queue<R> {
         self.is_input = batches.first().is_some_and(|batch| batch.is_input);
         self.load.note(now, priority, &batches);
         if is_blocking {
-            self.lingers_until = Duration::ZERO;
+            let merged = self.in_flight.back().filter(|it| it.has_merged_item());
+            self.lingers_until = merged.map_or(Duration::ZERO, |it| it.sent + HURRIED_LINGER);
+            if self.haste == Haste::None {
+                self.haste = Haste::Wanted;
+            }
         }
         self.last_submission += 1;
         let (number, undecided) = (self.last_submission, batches.len());
@@ -170,7 +174,7 @@ impl<R> Queue<R> {
             let sender = batch
                 .serial
                 .map_or(Sender::Connection(connection), |it| Sender::Numbered(it.source));
-            let waiting = Waiting { batch, origin: (number, place), came: now, expires };
+            let waiting = Waiting { batch, sender, origin: (number, place), came: now, expires };
             if is_mixed || priority != Priority::Bulk {
                 self.held.release_all(sender, &mut self.waiting);
                 self.waiting.push_back(waiting);
@@ -200,10 +204,14 @@ impl<R> Queue<R> {
     }
 
     /// Whether it can send nothing more until it has an answer.
-    pub fn is_blocked(&self) -> bool {
-        let is_merged = |last: &InFlight| last.item_lens.len() < last.batches.len();
-        self.in_flight.back().is_some_and(is_merged)
-            || self.in_flight.len() >= MAX_COMMANDS_IN_FLIGHT
+    fn is_blocked(&self) -> bool {
+        self.in_flight.len() >= MAX_COMMANDS_IN_FLIGHT
+            || self.haste != Haste::Wanted && self.in_flight.iter().any(InFlight::has_merged_item)
+    }
+
+    /// Whether a blocking submission could end its pause.
+    pub fn can_be_hurried(&self) -> bool {
+        self.haste == Haste::None && self.in_flight.len() < MAX_COMMANDS_IN_FLIGHT
     }
 
     /// Until when a submission would only wait, unless it is blocking or an answer comes.
@@ -257,6 +265,14 @@ impl<R> Queue<R> {
         self.due().filter(|&due| due <= now)?;
         self.release_held(now);
         self.waiting.front()?;
+        let overtakes = |sent: &InFlight| {
+            sent.has_merged_item() && self.waiting.iter().any(|it| sent.has_predecessor_of(it))
+        };
+        if self.in_flight.iter().any(overtakes) {
+            self.haste = Haste::Unsafe;
+            return None;
+        }
+        self.haste = Haste::None;
         let (mut bytes, mut unpacked_bytes) = (0, 0);
         let mut batches = Vec::with_capacity(self.waiting.len().min(4 * HEAVY_BATCHES));
         while unpacked_bytes + SMALL_BYTES <= COMMAND_UNPACKED_BYTES
@@ -280,7 +296,7 @@ impl<R> Queue<R> {
         // A batch is large, and this sort moves each only once.
         batches.sort_by_cached_key(|waiting| waiting.batch.tag);
         let (items, item_lens) = self.make_items(now, &batches);
-        self.in_flight.push_back(InFlight { sent: now, bytes, batches, item_lens });
+        self.in_flight.push_back(InFlight::new(now, bytes, batches, item_lens));
         Some(items)
     }
 
@@ -340,6 +356,9 @@ impl<R> Queue<R> {
     ) -> Option<Duration> {
         let InFlight { sent, batches, item_lens, .. } =
             self.in_flight.pop_front().expect("only commands are answered");
+        if self.haste == Haste::Unsafe {
+            self.haste = Haste::Wanted;
+        }
         if answer.is_ok() {
             self.throttle.note_commit(now, now - sent);
         }

@@ -1,7 +1,10 @@
 //! A queue's decisions, as its commands and its submissions' fates show them.
 
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use tagline_batch::{Batch, BatchBuilder, Compression, Unpacker};
 use tagline_log::{Failure, ProducerSequence, PublishItem, Published, Refusal, ShardId, Tag};
 use tagline_metadata::Priority::{self, Bulk, Normal, Urgent};
@@ -163,6 +166,64 @@ fn parts_that_the_log_sends_back_go_singly_and_nothing_overtakes_them() {
     assert_eq!(sources(&queue.poll_command(ms(100)).unwrap()), [[0], [1], [2]]);
     queue.handle_answer(ms(101), Ok(vec![stored(7), stored(3), stored(8)]));
     assert_eq!(finished(&mut queue), [(0, Ok(7)), (1, Ok(3)), (2, Ok(8))]);
+}
+
+fn blocking(partition: u32, source: u64) -> Submission {
+    Submission { is_blocking: true, ..submission(Normal, [batch(partition, source, 9)]) }
+}
+
+#[test]
+fn a_blocked_producer_waits_for_a_merged_command_only_if_it_could_overtake_itself() {
+    let is_sent = |partition, source| {
+        let mut queue = fleet(Normal, 2);
+        queue.poll_command(ms(0)).unwrap();
+        queue.push(ms(1), blocking(partition, source), 2);
+        queue.poll_command(ms(1)).is_some()
+    };
+    assert_eq!([is_sent(0, 2), is_sent(1, 1), is_sent(0, 1)], [true, true, false]);
+}
+
+/// The log sends back some merged items with the rest of their partitions' items, as it does for a retry.
+#[test]
+fn each_producers_batches_are_stored_in_order_whatever_is_hurried_or_sent_back() {
+    let mut overtaking_commands = 0;
+    for seed in 0..200_u64 {
+        let mut draws = (0..).map(|it| FixedState::with_seed(seed).hash_one(it));
+        let mut below = |limit: u64| draws.next().unwrap() % limit;
+        let (mut queue, mut sent) = (Queue::default(), VecDeque::<Vec<PublishItem>>::new());
+        let (mut numbered, mut next_to_store) = (BTreeMap::new(), BTreeMap::new());
+        for now in (0..400).map(ms) {
+            for _ in 0..if now < ms(200) { below(4) } else { 0 } {
+                let (source, len) = (below(12), if below(8) == 0 { 5000 } else { 9 });
+                let mut batch = batch(below(2) as u32, source, len);
+                let count = numbered.entry((source, batch.tag)).or_insert(0);
+                batch.serial.as_mut().unwrap().first = std::mem::replace(count, *count + 1);
+                let is_blocking = below(2) == 0;
+                queue.push(now, Submission { is_blocking, ..submission(Normal, [batch]) }, 0);
+            }
+            while let Some(items) = queue.poll_command(now) {
+                overtaking_commands += sent.iter().flatten().any(|it| it.parts.len() > 1) as u32;
+                sent.push_back(items);
+            }
+            let Some(items) = sent.pop_front_if(|_| below(2) == 0) else { continue };
+            let mut sent_back = Vec::new();
+            let fates = items.iter().map(|item| {
+                if sent_back.contains(&item.tag) || item.parts.len() > 1 && below(3) == 0 {
+                    sent_back.push(item.tag);
+                    return Err(Refusal::SendSingly);
+                }
+                for ProducerSequence { source, first, .. } in item.parts.iter().map(|it| it.serial)
+                {
+                    let expected = next_to_store.insert((source, item.tag), first + 1);
+                    assert_eq!(first, expected.unwrap_or(0), "seed {seed}");
+                }
+                stored(0)
+            });
+            queue.handle_answer(now, Ok(fates.collect()));
+        }
+        assert!(queue.is_empty() && next_to_store == numbered, "seed {seed}");
+    }
+    assert!(overtaking_commands > 1000, "{overtaking_commands}");
 }
 
 #[test]
