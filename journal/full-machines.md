@@ -1,6 +1,6 @@
 # A small machine that is full paces its producers
 
-**Decision.** While a machine has no CPU to spare, its node answers each producer's requests one at a time, up to 40 ms apart (`kafka/src/answer_pacer.rs`).
+**Decision.** While a machine has no CPU to spare, its node answers each producer's requests one at a time, up to 40 ms apart (`kafka/src/answer_pacer/`).
 A full machine of one or two cores is not taken to have a slow disk unless its syncs take 100 ms. Workers that run no task beat twice a second (`controller/src/spare_workers.rs`).
 On 53 one-core machines, pacing took the p50 from 30.6 ms to 23.8.
 

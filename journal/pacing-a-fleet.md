@@ -1,6 +1,6 @@
 # Many producers of a job's input are always paced
 
-**Decision.** A node spaces its answers to jobs' producers so that together they send about 8,000 requests a second, by up to 40 ms (`kafka/src/answer_pacer.rs`). [Before](full-machines.md), only a small machine that was full did so.
+**Decision.** A node spaces its answers to jobs' producers so that together they send about 8,000 requests a second, by up to 40 ms (`kafka/src/answer_pacer/`). [Before](full-machines.md), only a small machine that was full did so.
 
 ## The problem
 

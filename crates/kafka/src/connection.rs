@@ -13,7 +13,7 @@ use tagline_log::{ConnectionPermit, RequestReader, Socket};
 use tokio::io::{AsyncRead, AsyncWriteExt};
 use tokio::time::{Instant, interval_at, sleep_until, timeout};
 
-use crate::answer_pacer::AnswerPace;
+use crate::answer_pacer::{AnswerPace, Spacing};
 use crate::api::{self, ClientContext};
 use crate::broker::Broker;
 use crate::compat::CLIENT_WINDOW;
@@ -128,13 +128,30 @@ fn note_backlog(
     backlog.due()
 }
 
+/// How a producer's answers are spaced from the one that goes now, if they are. `open` includes that one.
+fn spacing(
+    caller: &ClientContext<'_>,
+    broker: &Broker,
+    pace: &mut AnswerPace,
+    open: usize,
+) -> Option<Spacing> {
+    let (pacer, feeds_job) = (&broker.answer_pacer, caller.feeds_job.load(Relaxed));
+    if !caller.library.lock().is_librdkafka() {
+        pacer.spacing(pace, feeds_job, open)
+    } else if feeds_job && caller.has_window_of_partitions.load(Relaxed) {
+        pacer.spacing_for_librdkafka(pace, &mut caller.recent_partitions.lock(), open)
+    } else {
+        None
+    }
+}
+
 pub async fn serve(
     mut stream: Socket,
     slot: ConnectionPermit,
     caller: &ClientContext<'_>,
     broker: &Broker,
 ) -> Result<std::convert::Infallible, CloseReason> {
-    let Broker { answers, answer_pacer, requests, host, .. } = broker;
+    let Broker { answers, requests, host, .. } = broker;
     let (mut share, mut coordinator_handle) = (requests.share(), Seat::new());
     let mut inbox = Inbox { bytes: BytesMut::new(), reader: RequestReader::new(slot) };
     let mut in_flight = FuturesOrdered::new();
@@ -180,9 +197,10 @@ pub async fn serve(
             }
         };
         let open = if only_produces { in_flight.len() } else { 0 };
+        // Older librdkafka leaves Nagle's algorithm on, so its next request waits until TCP acknowledges this one.
         // With a full window, it has nothing to send until an answer comes, and that carries the acknowledgement.
         if (open_before + 1..CLIENT_WINDOW).contains(&open)
-            && caller.may_wait_for_nagle.load(Relaxed)
+            && caller.has_window_of_partitions.load(Relaxed)
         {
             stream.acknowledge_now();
         }
@@ -197,17 +215,17 @@ pub async fn serve(
                 next_answer = None;
             }
             Some(first) = answers.within(in_flight.next()), if next_answer.is_none() => {
-                if only_produces && !caller.library.lock().is_librdkafka() {
-                    let feeds_job = caller.feeds_job.load(Relaxed);
-                    next_answer = answer_pacer.next_answer(&mut pace, feeds_job, 1 + in_flight.len());
-                }
-                let (mut output, mut next) = (Rope::default(), Some(first));
+                let spacing = only_produces.then(|| spacing(caller, broker, &mut pace, 1 + in_flight.len())).flatten();
+                let (mut output, mut next, mut count) = (Rope::default(), Some(first), 0);
                 while let Some((len, request_bytes, answer)) = next {
                     bytes_in_flight -= len;
                     held_bytes -= request_bytes;
                     output.append(answer?);
-                    next = next_answer.is_none().then(|| in_flight.next().now_or_never()?).flatten();
+                    count += 1;
+                    let may_add = spacing.is_none_or(|it| count < it.at_once);
+                    next = may_add.then(|| in_flight.next().now_or_never()?).flatten();
                 }
+                next_answer = spacing.map(|it| pace.pause(Instant::now(), it, count));
                 if only_produces {
                     share.set_producing(in_flight.len(), bytes_in_flight);
                     note_backlog(caller, broker, &mut pace, in_flight.len(), is_backed_up);

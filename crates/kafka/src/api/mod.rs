@@ -71,6 +71,7 @@ use tagline_security::Login;
 use tokio::sync::{Notify, OnceCell, oneshot};
 
 use crate::Broker;
+use crate::answer_pacer::RecentPartitions;
 use crate::compat::Library;
 use crate::error::CloseReason;
 use crate::producer_backlog::ProducerBacklog;
@@ -103,8 +104,8 @@ pub struct ClientContext<'a> {
     is_veteran: AtomicBool,
     /// Whether its name is unknown, but it has greeted as librdkafka does.
     may_be_librdkafka: AtomicBool,
-    /// See [`Library::may_wait_for_nagle`].
-    pub(crate) may_wait_for_nagle: AtomicBool,
+    /// See [`Library::has_window_of_partitions`].
+    pub(crate) has_window_of_partitions: AtomicBool,
     /// How many requests it has made, besides those of its handshake.
     requests: AtomicUsize,
     /// Whether it has produced or fetched.
@@ -117,6 +118,8 @@ pub struct ClientContext<'a> {
     pub(crate) is_paced: AtomicBool,
     /// Whether its last request had a batch that was refused, or that may have had no room for more.
     pub(crate) is_pressing: AtomicBool,
+    /// Kept only if it [has a window of partitions](Library::has_window_of_partitions).
+    pub(crate) recent_partitions: Mutex<RecentPartitions>,
     pub(crate) backlog: Mutex<ProducerBacklog>,
     /// The last codec that it has used on each stream, by the stream's space.
     codecs: Mutex<FxHashMap<u32, tagline_batch::Compression>>,
@@ -170,7 +173,7 @@ impl<'a> ClientContext<'a> {
             seeker: broker.host.sought_starts.seeker(),
             epoch_checks: Mutex::default(),
             may_be_librdkafka: AtomicBool::default(),
-            may_wait_for_nagle: AtomicBool::default(),
+            has_window_of_partitions: AtomicBool::default(),
             requests: AtomicUsize::default(),
             request_bytes: AtomicUsize::default(),
             moves_records,
@@ -178,6 +181,7 @@ impl<'a> ClientContext<'a> {
             feeds_job,
             is_paced: AtomicBool::default(),
             is_pressing: AtomicBool::default(),
+            recent_partitions: Mutex::default(),
             backlog: ProducerBacklog::new(tokio::time::Instant::now()).into(),
             codecs: Mutex::default(),
             producing,

@@ -51,17 +51,17 @@ impl Library {
         matches!(self, Self::Librdkafka)
     }
 
-    /// Whether Nagle's algorithm may hold up this batch's producer. librdkafka sends a request for each partition, and
-    /// older versions leave Nagle on, so the second waits until TCP acknowledges the first. If it is idempotent, it can
-    /// never make up for that with more requests. Otherwise Nagle only makes its requests cheaper.
-    pub fn may_wait_for_nagle(self, batch: Batch) -> bool {
+    /// Whether this batch's producer sends a request for each partition, and only a [window](CLIENT_WINDOW) of those.
+    /// Whatever holds up one request then holds up its other partitions too.
+    pub fn has_window_of_partitions(self, batch: Batch) -> bool {
         self.is_librdkafka() && batch.producer().is_some()
     }
 
-    /// Whether a batch whose records take so much may have had no room for the next. By default, franz-go's may take a
-    /// megabyte, and those of Java and kafka-python 16 KiB. Java counts that as compressed, but only by an estimate.
+    /// Whether a batch whose records take so much may have had no room for the next. By default, those of franz-go and librdkafka
+    /// may take a megabyte, and those of Java and kafka-python 16 KiB. Java counts that as compressed, but only by an estimate.
     pub fn may_fill_a_batch_with(self, unpacked_bytes: usize) -> bool {
-        unpacked_bytes >= if self == Self::FranzGo { 512 << 10 } else { 12 << 10 }
+        let has_large_batches = matches!(self, Self::FranzGo | Self::Librdkafka);
+        unpacked_bytes >= if has_large_batches { 512 << 10 } else { 12 << 10 }
     }
 
     /// Whether an unknown client has greeted as librdkafka does. franz-go can be renamed too, but it

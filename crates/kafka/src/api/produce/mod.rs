@@ -78,6 +78,10 @@ pub async fn start<'a>(
         let timestamp_ms = batch.plausible_ms.unwrap_or(batch.max_timestamp_ms);
         caller.backlog.lock().note_batch(now, batch.tag, timestamp_ms);
     }
+    if caller.has_window_of_partitions.load(Relaxed) {
+        let batches = parcels.iter().flat_map(|it| &it.batches);
+        batches.for_each(|batch| caller.recent_partitions.lock().note(batch.tag, batch.count));
+    }
     let sent = if is_transactional {
         let sent = Box::pin(staging::submit(caller, &request, parcels, timeout)).await;
         sent.into_iter().map(|(places, fates)| (places, Either::Right(fates))).collect()
@@ -164,8 +168,10 @@ async fn submit(
     wants_answer: bool,
 ) -> Vec<(Places, Either<impl Future<Output = Fates> + use<>, BoxFuture<'static, Fates>>)> {
     let (broker, connection) = (caller.broker, caller.connection.number());
-    let is_blocking =
-        Arc::strong_count(&caller.producing) > CLIENT_WINDOW && !caller.is_paced.load(Relaxed);
+    // librdkafka needs its window for its other partitions, and spins if this one's next batch must wait.
+    let is_blocking = !caller.is_paced.load(Relaxed)
+        && (Arc::strong_count(&caller.producing) > CLIENT_WINDOW
+            || caller.has_window_of_partitions.load(Relaxed));
     let patience = wants_answer.then_some(timeout);
     let mut turns = (!caller.feeds_job.load(Relaxed))
         .then(|| WriteTurns::new(Instant::now().into_std(), timeout));

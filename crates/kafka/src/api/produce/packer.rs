@@ -75,7 +75,7 @@ impl<'a, 'f> Packer<'a, 'f> {
         let mut library = caller.library.lock();
         if let Some(batch) = first.and_then(|it| Batch::parse(it.1).ok()) {
             *library = library.having_sent(batch);
-            caller.may_wait_for_nagle.store(library.may_wait_for_nagle(batch), Relaxed);
+            caller.has_window_of_partitions.store(library.has_window_of_partitions(batch), Relaxed);
         }
         let pipeline = || caller.settled.lock().pipeline();
         let sender = match request.is_transactional {

@@ -9,8 +9,10 @@
 //! Producers of jobs' input are paced whenever a node has many of them. Others may be waiting for their
 //! acknowledgements, and are paced only while the machine has no CPU to spare.
 //!
-//! Whatever could not send fuller requests is never held: a producer that waits for each answer, one whose
-//! batches may be full or that has fallen behind, and librdkafka, which sends a request for each partition.
+//! Whatever could not send fuller requests is never held: a producer that waits for each answer, and one whose
+//! batches may be full or that has fallen behind. [`librdkafka`] sends a request for each partition, and has its own rule.
+
+mod librdkafka;
 
 use std::time::Duration;
 
@@ -18,6 +20,8 @@ use parking_lot::Mutex;
 use tagline_log::net::CpuTime;
 use tokio::time::Instant;
 
+use self::librdkafka::Crowd;
+pub use self::librdkafka::RecentPartitions;
 use crate::compat::CLIENT_WINDOW;
 
 /// How often the interval is adjusted.
@@ -39,7 +43,19 @@ const RELAPSE_TIME: Duration = Duration::from_secs(60);
 const INPUT_REQUESTS_PER_SECOND: u32 = 8_000;
 
 /// One node's interval between answers on a connection.
-pub struct AnswerPacer(Mutex<State>);
+pub struct AnswerPacer {
+    state: Mutex<State>,
+    librdkafka: Mutex<Crowd>,
+}
+
+/// How a paced connection is answered.
+#[derive(Clone, Copy)]
+pub struct Spacing {
+    /// The pause that each answer earns.
+    interval: Duration,
+    /// The most answers that go together.
+    pub at_once: usize,
+}
 
 struct State {
     cores: u32,
@@ -86,6 +102,25 @@ impl AnswerPace {
         self.exemption.is_some_and(|(until, _)| now < until)
     }
 
+    /// Notes that some answers go now, and gives the earliest time for the next.
+    pub fn pause(&mut self, now: Instant, spacing: Spacing, answers: usize) -> Instant {
+        // Keeping to the beat makes up for a coarse timer, but a pause earns no burst, and a free answer no longer wait.
+        let slack = spacing.interval * spacing.at_once as u32 / 2;
+        let due = self.next_answer.unwrap_or(now).clamp(now - slack, now);
+        *self.next_answer.insert(due + spacing.interval * answers as u32)
+    }
+
+    /// Whether a pause may follow the answer that is being sent. `open_requests` includes its own.
+    fn may_pause(&mut self, now: Instant, open_requests: usize) -> bool {
+        !self.take_free_answer()
+            && !self.is_exempt(now)
+            && (2..=CLIENT_WINDOW).contains(&open_requests)
+    }
+
+    fn is_first_in_period(&mut self, period_end: Instant) -> bool {
+        self.counted_until.replace(period_end) != Some(period_end)
+    }
+
     /// Whether the pause before the next answer is waived.
     fn take_free_answer(&mut self) -> bool {
         self.free_answers.checked_sub(1).map(|left| self.free_answers = left).is_some()
@@ -95,25 +130,33 @@ impl AnswerPace {
 impl AnswerPacer {
     pub fn new() -> Self {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        Self(Mutex::new(State::new(cores, Instant::now())))
+        let now = Instant::now();
+        Self { state: State::new(cores, now).into(), librdkafka: Crowd::new(cores, now).into() }
     }
 
-    /// Notes an answer that is being sent, and gives the earliest time for the next, if that must wait.
+    /// Notes an answer that is being sent, and says how the next are spaced, if they must wait.
     /// `open_requests` includes its own.
-    pub fn next_answer(
+    pub fn spacing(
         &self,
         pace: &mut AnswerPace,
         feeds_job: bool,
         open_requests: usize,
-    ) -> Option<Instant> {
+    ) -> Option<Spacing> {
         let now = Instant::now();
-        if pace.take_free_answer()
-            || pace.is_exempt(now)
-            || !(2..=CLIENT_WINDOW).contains(&open_requests)
-        {
-            return None;
-        }
-        self.0.lock().next_answer(now, pace, feeds_job, CpuTime::read)
+        pace.may_pause(now, open_requests).then_some(())?;
+        self.state.lock().spacing(now, pace, feeds_job, CpuTime::read)
+    }
+
+    /// The same for an idempotent librdkafka producer of a job's input.
+    pub fn spacing_for_librdkafka(
+        &self,
+        pace: &mut AnswerPace,
+        partitions: &mut RecentPartitions,
+        open_requests: usize,
+    ) -> Option<Spacing> {
+        let now = Instant::now();
+        pace.may_pause(now, open_requests).then_some(())?;
+        self.librdkafka.lock().spacing(now, pace, partitions, CpuTime::read)
     }
 }
 
@@ -123,27 +166,20 @@ impl State {
         Self { cores, interval, input_interval, period_end: now, producers: 0, cpu_time: None }
     }
 
-    fn next_answer(
+    fn spacing(
         &mut self,
         now: Instant,
         pace: &mut AnswerPace,
         feeds_job: bool,
         read_cpu_time: impl FnOnce() -> Option<CpuTime>,
-    ) -> Option<Instant> {
+    ) -> Option<Spacing> {
         if now >= self.period_end {
             self.adjust(now, read_cpu_time);
         }
-        self.producers +=
-            u32::from(pace.counted_until.replace(self.period_end) != Some(self.period_end));
+        self.producers += u32::from(pace.is_first_in_period(self.period_end));
         let interval =
             if feeds_job { self.interval.max(self.input_interval) } else { self.interval };
-        if interval < MIN_INTERVAL {
-            return None;
-        }
-        // Keeping to the beat makes up for a coarse timer, but a pause earns no burst, and a free answer no longer wait.
-        let due = pace.next_answer.unwrap_or(now).clamp(now - interval / 2, now);
-        pace.next_answer = Some(due + interval);
-        pace.next_answer
+        (interval >= MIN_INTERVAL).then_some(Spacing { interval, at_once: 1 })
     }
 
     fn adjust(&mut self, now: Instant, read_cpu_time: impl FnOnce() -> Option<CpuTime>) {
@@ -204,7 +240,8 @@ mod tests {
                     self.producers.iter_mut().filter(|(_, ready)| *ready <= self.now)
                 {
                     let cpu_time = || Some(self.cpu_time);
-                    let next = self.state.next_answer(self.now, pace, self.feeds_job, cpu_time);
+                    let spacing = self.state.spacing(self.now, pace, self.feeds_job, cpu_time);
+                    let next = spacing.map(|it| pace.pause(self.now, it, 1));
                     *ready = next.unwrap_or(self.now).max(self.now + Duration::from_millis(5));
                     answers += usize::from(ms >= 9000);
                 }
@@ -244,9 +281,9 @@ mod tests {
     /// Whether each of these answers is followed by a pause, on a node that paces everybody.
     fn pauses<const N: usize>(mut pace: AnswerPace, open_requests: [usize; N]) -> [bool; N] {
         let pacer = AnswerPacer::new();
-        pacer.0.lock().period_end = Instant::now() + Duration::from_secs(3600);
-        pacer.0.lock().interval = MAX_INTERVAL;
-        open_requests.map(|open| pacer.next_answer(&mut pace, true, open).is_some())
+        pacer.state.lock().period_end = Instant::now() + Duration::from_secs(3600);
+        pacer.state.lock().interval = MAX_INTERVAL;
+        open_requests.map(|open| pacer.spacing(&mut pace, true, open).is_some())
     }
 
     #[test]
