@@ -13,7 +13,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tagline_log::recovery::{Plan, Progress};
 use tagline_log::{NodeId, ShardId};
-use tagline_store::DiskSnapshot;
+use tagline_store::{DiskSnapshot, IoClass};
 
 use self::check::Allowance;
 use crate::final_check::{expect, is_level};
@@ -129,6 +129,12 @@ impl Scene {
     fn strike(&mut self, world: &mut World, backups: &BTreeMap<NodeId, DiskSnapshot>) {
         let mut nodes = Vec::from_iter(world.nodes());
         nodes.shuffle(&mut world.rng);
+        // The survivor may then be a leader that has answered more than its disk has.
+        if let Some(leader) = world.leader(ShardId(0)).filter(|_| world.rng.random()) {
+            let time = world.up_to(ms(90));
+            world.stall_disk(leader, &[IoClass::Log, IoClass::Values], time + ms(1));
+            world.run_for(time);
+        }
         // With other harm to running nodes, an old disk can lose records before anyone recovers a shard.
         let has_old_disk = world.shape().replicas > 1 && world.rng.random_bool(0.15);
         let harms: &[_] = match has_old_disk {
