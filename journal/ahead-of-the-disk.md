@@ -19,6 +19,28 @@ Followers wait as before too: their readers are standbys, replays and the catalo
 
 Nothing new is stored or sent. Followers of 0.6.0 were already told of such commits, and a folder that this build leaves after a power cut is one that a follower could have left.
 
+## What it gains
+
+`bench/billing --stall-syncs 80` stalls each node's syncs for 80 ms at random, a twentieth of the time. These runs had 2,000,000 events/s on 400 tasks, on one idle machine with 32 cores. Each measured 30 s,
+with an attribution of 10 s and a grace of 2 s. One build without LTO ran all three rows in turn, with a switch that made leaders wait as before. Every answer was right, and no lead moved. Times are in ms.
+
+| | p50 | p99 | p99 of the median second | Cores |
+| --- | --- | --- | --- | --- |
+| Stalls, and the leader waits | 21.9, 18.6, 17.9 | 133, 121, 116 | 115, 110, 109 | 9.8, 9.4, 9.1 |
+| Stalls | 18.2, 17.8, 17.8 | 82, 46, 46 | 32, 30, 31 | 9.2, 9.5, 9.6 |
+| No stalls | 17.7, 17.0, 20.1 | 34, 77, 45 | 29, 28, 37 | 9.6, 9.2, 9.8 |
+
+The aim was a p99 within 1.5 times that without stalls. The medians meet it, with 46 against 45. The first pair of runs does not, with 82 against 34, and runs this short vary by more than the margin.
+The gain is that of applying early. The rule for distant followers does nothing on one machine, and was counted only in the simulator. Nothing was timed without stalls against the old way.
+
+**What is left is two stalls at once.** Two of three nodes are stalled together for 0.7% of the time, in about six spells in 30 s, and a commit then has no majority. That is close to the 1% that a p99 ignores.
+Among their eight slowest seconds, the runs had 6, 3 and 3 with a commit of over 25 ms. Four of the first run's were in a row, while an outsider's sync took 10 to 28 ms, so the one real disk was slow as well.
+
+To look for anything else that waits, one node's syncs were stalled for 500 ms or more at a time, for a quarter of a run at 250,000 events/s, with the health checks off. The machine was overloaded by other work.
+Syncs then had a p99 of 755 ms, commits of 50 and fetches of 66, and no node's producers waited for a stall.
+
+The benchmark does not stall reads. On a disk that stalls those too, a reader that is behind what is still in memory waits as before.
+
 ## What depends on a replica's own disk
 
 | Use | Why it stays right |
@@ -46,7 +68,10 @@ A save that waits for the log could deadlock with a log that waits for a cut to 
 ## How it was tested
 
 The simulator's new fault stalls a node's write-ahead log, its value logs or both, while manifests and tables are still written. In five of eight stalls it cuts the power, of that node or of all.
-In 3,000 seeds of `log`, a leader ended ahead of its disk 424 times. A run now also fails if a file is taken for damaged although no bit was flipped, which peers would otherwise mend unnoticed.
+Half of the disasters in `recovery` strike during such a stall. In 3,000 seeds of `log`, a leader ended ahead of its disk 424 times. A run now also fails if a file is taken for damaged although no bit was flipped, which peers would otherwise mend unnoticed.
+
+With real processes, a leader of this build had two followers of 0.6.0. Its syncs were held 18 times, and it was killed 90 ms later, alone or with the others, and then started again as 0.6.0.
+It acknowledged 12 to 18 records in the last 60 ms of each stall, except in four in which the producer got no answers. Three of those were looked into, and it had got none just before the stall either. All 25,599 acknowledged records were read back once and in order.
 
 | Planted bug | Seeds of `log` that fail |
 | --- | --- |
