@@ -12,4 +12,7 @@
 
 **Tests.** `a_joined_row_that_has_expired_and_come_again_is_deleted_for_good` and the three after it in `sql/tests/sql/expiry.rs`, and the generated `a_row_that_is_deleted_after_it_has_come_again_leaves_no_earlier_version`.
 
-**Cost.** Each pair that expires is computed and shuffled once more. If several live rows share a key of the result and the shown one expires first, the next is written.
+**Cost.** Each pair that expires is computed and shuffled once more. If several rows share a key of the result, all of them are forgotten when the shown one expires.
+
+**The first fix broke a last row.** A test of the fix found that it wrote the next row of such a key, even one that expired in the same instant. So an order that had `arrived` went back to `shipped` for good, with no input.
+Keeping the next row without writing it would leave the stream behind if that row came again. `expiry_writes_no_earlier_row_over_the_last_one_of_a_key` and the case `expiry-writes-an-earlier-row-over-the-last` show it.

@@ -17,3 +17,5 @@ It does not copy them, or a registry that was named by mistake could never be le
 
 **What cannot be fixed.** A registry that is replaced behind the same URL is not noticed. A record has only an id, and a producer remembers its ids. So of two records with the id 1 that are logged after the swap, one may be by each registry's schema, with the same bytes.
 No reader can tell them apart, and asking the registry for every record would not help. Comparing the copies now and then could raise an alarm, but only after records were misread. Nothing is compared either when the setting goes through `none`.
+
+**A hole in the comparison.** A test of that fix found that a new registry was accepted although it lacked an id that no reader had met, if it had a higher one. Ten unread clicks were then rejected. Only a schema that the cluster has copied may now be missing. The case is `new-registry-that-lacks-an-unread-id-loses-clicks`.

@@ -292,6 +292,8 @@ class Following(unittest.TestCase):
         self.assertEqual([follow(new), follow(old)], ["", ""])
         add(old, 12, "cpc", "floor")
         self.assertIn("the followed registry's schema 12", follow(new))
+        add(new, 13, "cpc")
+        self.assertIn("the followed registry's schema 12", follow(new))
         add(new, 12, "floor", "cpc")
         self.assertIn("the followed registry's schema 12", follow(new))
         self.assertEqual(follow(new, "--skip-registry-check"), "")

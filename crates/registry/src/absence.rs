@@ -70,7 +70,10 @@ mod tests {
         let now_ms = 1_800_000_000_000;
         let restored = IdClock { now_ms, offset_floor: tagline_log::offset_floor(now_ms) };
         let (mut contents, id) = (Contents::default(), SchemaId::Id(9));
-        assert!(matches!(judge(&contents, restored, id, true), SchemaAnswer::Unlikely(_)));
+        let SchemaAnswer::Unlikely((ids, _)) = judge(&contents, restored, id, true) else {
+            panic!()
+        };
+        assert_eq!(ids, SchemaId::Id(0)..=SchemaId::Id(LAST_FOREIGN_ID));
         contents.apply(Change::GiveUp((id, id)));
         assert_eq!(judge(&contents, restored, id, true), SchemaAnswer::Absent(Some(id..=id)));
     }

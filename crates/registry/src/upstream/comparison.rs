@@ -24,7 +24,8 @@ impl Follower {
         let contents = store.confirmed().await?;
         let ids =
             Vec::from_iter(contents.schemas.range(from..).map(|it| *it.0).take(IDS_AT_ONCE + 1));
-        let checks = ids.iter().take(IDS_AT_ONCE).map(|&id| self.objection(store, &contents, id));
+        let checks =
+            ids.iter().take(IDS_AT_ONCE).map(|&id| self.objection(store, &contents, id, true));
         Ok(match try_join_all(checks).await?.into_iter().flatten().next() {
             Some(objection) => SchemaAnswer::Refused(objection),
             None => SchemaAnswer::Done(ids.get(IDS_AT_ONCE).copied()),
@@ -55,7 +56,7 @@ impl Follower {
             add(&mut contents, found, id, true)?;
         }
         let objections =
-            try_join_all(ids.iter().map(|&id| self.objection(store, &contents, id))).await?;
+            try_join_all(ids.iter().map(|&id| self.objection(store, &contents, id, false))).await?;
         Ok(match ids.iter().zip(objections).find(|it| it.1.is_some()) {
             Some((id, _)) => SchemaAnswer::Refused(format!(
                 "the new registry lacks the followed registry's schema {id}, or has another under that id, so any \
@@ -83,21 +84,22 @@ impl Follower {
         Ok((page.len(), found.into_iter().flatten().collect()))
     }
 
+    /// A schema of which the cluster has a copy may be missing there, if its id is never given to another.
     async fn objection(
         &self,
         store: &Store<ControlShard>,
         contents: &Contents,
         id: u32,
+        is_copied: bool,
     ) -> anyhow::Result<Option<String>> {
         let root = match self.upstream.search(&id_path(id)).await? {
             Said::Found(root) => root,
             Said::Absent => {
                 let is_foreign = id <= LAST_FOREIGN_ID
                     || contents.schemas[&id].digest == Schema::digest_of_copy(id);
-                let may_be_reused = is_foreign
-                    && contents.given_up_with(SchemaId::Id(id)).is_none()
-                    && !self.is_past(contents, id).await?;
-                return Ok(may_be_reused.then(|| {
+                let is_needed = contents.given_up_with(SchemaId::Id(id)).is_none()
+                    && (!is_copied || is_foreign && !self.is_past(contents, id).await?);
+                return Ok(is_needed.then(|| {
                     format!(
                         "that registry lacks the cluster's schema {id}, and may give its id to another. Import the \
                          schema there, or if the id will never be used again, add `--give-up-schema {id}`"

@@ -434,6 +434,19 @@ fn a_joined_row_that_has_expired_and_come_again_is_deleted_for_good() {
 }
 
 #[test]
+fn expiry_writes_no_earlier_row_over_the_last_one_of_a_key() {
+    let insert = "INSERT INTO upserted SELECT 0, u.v FROM keyed JOIN u ON keyed.k = u.k";
+    let at_once = [(0, "u", 1, 2), (0, "u", 1, 3), (0, "u", 1, 1), (2, "keyed", 1, 0)];
+    // The pair that comes last has the oldest row, and so expires first.
+    let in_turn = [(0, "keyed", 1, 0), (20, "keyed", 2, 0), (30, "u", 2, 5), (40, "u", 1, 6)];
+    let again = [&in_turn[..], &[(70, "u", 2, 5)]].concat();
+    for (records, last) in [(&at_once[..], 1), (&in_turn, 6), (&again, 5)] {
+        let rows = after_deletion(job(&format!("{TABLES} {insert}")), records, (200, "9"));
+        assert_eq!(rows, [format!(r#"{{"k":0,"v":{last}}}"#)], "{records:?}");
+    }
+}
+
+#[test]
 fn both_sides_of_a_busy_key_can_expire_at_once() {
     let query = "SELECT keyed.k, u.v FROM keyed JOIN u ON keyed.v = u.k";
     let both = (0..40).flat_map(|it| [(0, "keyed", it, 7), (0, "u", 7, it)]);
