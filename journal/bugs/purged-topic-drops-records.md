@@ -30,10 +30,9 @@ timestamps included, it fails with an unknown outcome.
 The cost is that the true retry of a first batch fails, although it is stored, if the producer was summarised. One that sends only old timestamps is then refused until it is restarted.
 That retry also fails if a second batch was sent before the answer, as franz-go may do after a new epoch, and an unknown library at any time.
 
-**A third fix.** franz-go closes an idle connection after 20 s or more, so the loss below needed no fault. A node now remembers the first batches that it has acknowledged (`kafka/src/compat/first_batches.rs`).
-If that connection stayed open for ten seconds afterwards, an equal first batch on another one is out of order too (`an_equal_first_batch_is_no_retry_if_the_connection_of_its_answer_stayed_open_for_long`).
-The cost is that a true retry fails with an unknown outcome, if it is of a partition's first batch, its answer was lost on a connection that hung for that long, and the same node still leads.
-The loss now takes a connection that ends within ten seconds of the answer, or a change of leader.
+**A third fix was undone.** franz-go closes an idle connection after 20 s or more, so the loss below needs no fault. We had a node take an answer for received if its connection stayed open for ten seconds more, and refuse an equal first batch after that.
+A test of that fix lost the answers on one connection. franz-go retries after 20 s by default, so its true retry was refused, and it failed all 1,167 records that it had buffered for the partition (`lost-answer-fails-franz-gos-first-records`).
+The time was a guess, and an ordinary fault is far commoner than a purge that is followed by the same batch.
 
 **What remains, and why no fix is possible.** Take two runs. In one, a producer's first batch is stored, the connection breaks before the answer arrives, and the producer sends
 the batch again. In the other the answer arrives, the connection breaks, and the producer purges the topic and makes the same records with the same timestamps. The nodes receive the same

@@ -13,7 +13,6 @@ use tagline_metadata::{Catalog, Stream};
 
 use crate::accumulator::Accumulator;
 use crate::answer_pacer::AnswerPacer;
-use crate::compat::first_batches::FirstBatches;
 use crate::compat::misrouted_clients::MisroutedPartitions;
 use crate::duty_cycle::DutyCycle;
 use crate::groups::{CoordinatorHandle, Coordinators, OffsetSettler};
@@ -49,7 +48,6 @@ pub struct Broker {
     first_dead_space: Mutex<(Option<u32>, u64)>,
     /// Those of librdkafka's producers that want no answers, whose connections end at the first refusal.
     pub(crate) hung_up_on: Mutex<MisroutedPartitions>,
-    pub(crate) first_batches: FirstBatches,
     pub(crate) tails: TailCache,
     pub(crate) survivors: SurvivorReads,
     pub(crate) cursors: Arc<Cursors>,
@@ -75,7 +73,6 @@ impl Broker {
             answer_pacer: AnswerPacer::new(),
             requests: RequestBudget::new(host.memory),
             judging: DutyCycle::default(),
-            first_batches: FirstBatches::default(),
             leaders: LeaderCache::new(host.clone()),
             ended_terms: Mutex::default(),
             lead_starts: Mutex::default(),

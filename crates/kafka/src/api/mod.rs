@@ -139,7 +139,6 @@ pub struct ClientContext<'a> {
     sequence_errors:
         Mutex<Option<oneshot::Receiver<Box<crate::compat::sequence_errors::SequenceErrors>>>>,
     settled: Mutex<crate::compat::acknowledged_batches::AcknowledgedBatches>,
-    closing_time: crate::compat::first_batches::ClosingTime,
     midway_starts: Mutex<crate::compat::midway_starts::MidwayStarts>,
     doubted_batches: Arc<Mutex<produce::DoubtedBatches>>,
     silent_shards: Mutex<silent_shards::SilentShards>,
@@ -191,7 +190,6 @@ impl<'a> ClientContext<'a> {
             widths,
             sequence_errors,
             settled: Mutex::default(),
-            closing_time: Default::default(),
             midway_starts: Mutex::default(),
             doubted_batches: Arc::default(),
             silent_shards: Mutex::default(),

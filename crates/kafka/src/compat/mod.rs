@@ -3,7 +3,6 @@
 pub(crate) mod acknowledged_batches;
 mod batch_answer;
 mod batch_fingerprint;
-pub(crate) mod first_batches;
 mod library;
 pub(crate) mod midway_starts;
 pub(crate) mod misrouted_clients;

@@ -111,19 +111,6 @@ fn a_batch_that_begins_a_new_count_is_not_acknowledged_unstored_although_it_equa
     assert_eq!(retried, Ok(0), "a retry comes through a new connection");
 }
 
-/// franz-go closes an idle connection after 20 s.
-#[test]
-fn an_equal_first_batch_is_no_retry_if_the_connection_of_its_answer_stayed_open_for_long() {
-    let (cluster, idle) = start();
-    let broken = persist(|| cluster.leader().new_producer());
-    let send = |producer| send_as(&cluster, "kgo", batch(&["1"], Some(producer)));
-    let (stored, wire) = send(idle);
-    assert_eq!([stored, send(broken).0], [Ok(0), Ok(1)]);
-    std::thread::sleep(std::time::Duration::from_secs(11));
-    drop(wire);
-    assert_eq!([send(idle).0, send(broken).0], [Err(OutOfOrderSequenceNumber), Ok(1)]);
-}
-
 #[test]
 fn franz_go_is_told_to_send_a_damaged_batch_again_by_an_error_that_it_retries() {
     let (cluster, producer) = start();

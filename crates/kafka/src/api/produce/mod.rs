@@ -133,9 +133,6 @@ pub async fn start<'a>(
                 Ok(Rope::default())
             };
         }
-        if library.may_restart_numbering() && !is_transactional {
-            caller.broker.first_batches.refuse_restarts(&mut answers.batches, &caller.closing_time);
-        }
         caller.settled.lock().note(&answers.batches, library.most_renumbered(nodes));
         if let Some(frame) = answers.encode_success(correlation_id, version) {
             return Ok(frame.into());
