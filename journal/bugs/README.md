@@ -40,11 +40,14 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A repartitioning charges impressions twice](repartition-during-archiving-charges-twice.md)
 - [A repartitioning fills the disk with its own state, and never ends](repartition-fills-the-disk-with-its-own-state.md)
 - [The example's fraud filter stopped `spend`, and lost count when it was replaced](replaced-fraud-filter-loses-count-of-clicks.md) *(open)*
-- [An impression that is sent again gets a covered refund rejected](resent-impression-gets-a-covered-refund-rejected.md) *(open)*
+- [An impression that is sent again gets a covered refund rejected](resent-impression-gets-a-covered-refund-rejected.md)
 - [`status` said that all adjustments were rejected, where half were](status-miscounts-rejects-after-a-takeover.md)
 - [A takeover during a repartitioning charges impressions twice](takeover-in-a-repartition-charges-twice.md)
 - [Impressions beyond the grace keep the smallest disk full](optional-impressions-keep-the-smallest-disk-full.md) *(open)*
 - [Explanations stop the charges of an old job](explanations-stop-the-charges.md) *(open)*
+- [A copy of a forgotten impression with a later `ts` is charged again](later-copy-of-a-forgotten-impression-is-charged-again.md) *(open)*
+- [The guide to existing topics never closes a window](existing-topics-never-close-a-window.md)
+- [Records in Protobuf cannot be sent again](protobuf-views-cannot-be-sent-again.md)
 
 ## The stream engine
 
@@ -248,6 +251,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A process's answer failed for good after a takeover](answer-fails-for-good-after-a-takeover.md)
 - [A node's copy denied entries that a rescale had left behind](lookup-denies-a-seldom-read-entry-after-a-rescale.md) *(open)*
 - [A repeat within the tolerance was new](repeat-within-the-tolerance-is-new.md)
+- [Under some seeds, the index of state filled its tables unevenly](index-is-uneven-under-some-seeds.md)
 
 ## Postgres sinks
 
@@ -510,6 +514,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A node took its own earlier process for a rival, and stopped its shards](one-death-stops-a-shard-after-two-restarts.md)
 - [A restarted node was sent the same entries again and again](restarted-node-is-sent-the-same-entries-again-and-again.md)
 - [A replica that kept falling behind never ended its backfill](backfill-loses-ground-at-each-snapshot.md)
+- [A commit waited for the leader's own disk](commit-waits-for-the-leaders-own-disk.md)
 
 ## Damaged, lost and mistaken disks
 
