@@ -180,6 +180,11 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 | [recompressing](recompressing.md) | A job's input that fits no columns is stored in zstd. | A third fewer bytes, for a quarter more CPU. |
 | [where-the-time-goes](where-the-time-goes.md) | Every process times each phase of a record's way. | The p50 is three commits and their beats. The p99 is the disk's slow spells, which a plain writer meets too. |
 | [time-before-the-tail-work](time-before-the-tail-work.md) | The main job was timed in turn with 0.6.0, phase by phase. | The first fixes for format 23 cost no time that three runs show. |
+| [ahead-of-the-disk](ahead-of-the-disk.md) | A leader applies and answers committed entries before its own sync. | Three replicas hide any one slow disk. |
+| [a-shorter-beat](a-shorter-beat.md) | A leader halves its beat while rounds are full and commits are quick. | It takes about 2 ms off the median, for CPU. |
+| [reading-back](reading-back.md) | Nothing is read back into the page cache while the disk is slow. | The disk's slow spells should carry only the writes. |
+| [one-absence](one-absence.md) | One rule says how long any sick machine is avoided. | Three rules gave a slow machine its work back too soon. |
+| [twelve-machines-raced](twelve-machines-raced.md) | This version ran in turn with 0.6.0 on twelve machines. | Hosts vary more than any change, so only runs in turn can be compared. |
 | [commit-path](commit-path.md) | A node sends before it applies, and writes jobs' input with direct I/O. | The p50 fell from 36.9 to 19.3 ms, of which the cached write-ahead log gives back about 3. |
 | [direct-wal](direct-wal.md) | The write-ahead log is written directly, through io_uring, and read back into the page cache. | It saves the nodes a fifth of their CPU. Without reading back, takeovers take twice as long. |
 | [log-threads](log-threads.md) | Leaders pace their rounds, and followers apply on other threads. | The p50 fell from 25.2 to 18.4 ms. |
