@@ -86,6 +86,12 @@ unless any batch that waits has the producer and partition of one in such a comm
 The pace is all or nothing, because half of it is the model's worst row. It begins only on a busy machine, since producers elsewhere cost the node nothing by spinning, and would wait 17 ms instead of 5 to 13.
 But a node cannot tell why its machine is busy, so it paces them too if it is that busy for another reason. The least number of producers was lowered from 64 to 40 after the race, for the gain with 50.
 
+We checked the rule by counting, with 16 producers and nodes that were confined to ten cores of a full machine. It began after a second and a half, and each connection's requests fell from 546 a second to about 220.
+With two shards instead of three, a connection had 18 partitions, hardly spun, and was left alone. Charges took 54 / 139 in the first run, and 19 / 31 and 31 / 63 in two of the second kind. Other work on that machine varied too much
+to compare them, but where that work is what fills the machine, pacing probably costs more latency than it saves.
+
+Java, franz-go, the fleet's load and a single slow producer were run at low rates, and every answer was right. Those and TLS were not timed.
+
 ## Not built
 
 | option | verdict |
