@@ -31,7 +31,7 @@ with an attribution of 10 s and a grace of 2 s. One build without LTO ran all th
 | No stalls | 17.7, 17.0, 20.1 | 34, 77, 45 | 29, 28, 37 | 9.6, 9.2, 9.8 |
 
 The aim was a p99 within 1.5 times that without stalls. The medians meet it, with 46 against 45. The first pair of runs does not, with 82 against 34, and runs this short vary by more than the margin.
-The gain is that of applying early. The rule for distant followers does nothing on one machine, and was counted only in the simulator. Nothing was timed without stalls against the old way.
+The gain is that of applying early. The rule for distant followers does nothing on one machine. In the simulator, with round trips of 2 ms and a stalled leader, appends took 6 to 8 ms with it and 7 to 17 without. Nothing was timed without stalls against the old way.
 
 **What is left is two stalls at once.** Two of three nodes are stalled together for 0.7% of the time, in about six spells in 30 s, and a commit then has no majority. That is close to the 1% that a p99 ignores.
 Among their eight slowest seconds, the runs had 6, 3 and 3 with a commit of over 25 ms. Four of the first run's were in a row, while an outsider's sync took 10 to 28 ms, so the one real disk was slow as well.

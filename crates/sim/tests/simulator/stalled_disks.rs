@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tagline_log::{NodeId, Query, ReadSpec, Tag};
-use tagline_sim::{Fate, RecordId, Stop, ms};
+use tagline_sim::{Fate, RecordId, Shape, Stop, World, ms};
 use tagline_store::IoClass;
 
 use crate::harness::{HOME, NODES, ORDERS, Stage};
@@ -106,20 +106,29 @@ fn a_leader_gets_only_a_little_ahead_of_its_disk() {
 
 #[test]
 fn a_leader_whose_disk_stalls_stops_keeping_a_distant_follower_waiting() {
-    let mut stage = Stage::group(3);
-    stage.weather.latency = Duration::from_micros(500);
+    let mut stage = Stage::around(World::full_size(Shape { nodes: 3, shards: 1, replicas: 3 }, 1));
+    stage.weather.latency = ms(1);
     (stage.weather.jitter, stage.weather.disk_time) = (Duration::ZERO, Duration::from_micros(100));
-    let writer = stage.writer(HOME);
     stage.run_for(ms(3000));
-    // One follower falls behind, so that the leader counts on itself and the other.
-    stage.stall_disk(NODES[2], &[IoClass::Log], ms(8));
-    let save = |stage: &mut Stage| {
-        let (began, record) = (stage.now(), stage.append(writer, ORDERS));
-        stage.step_until(|it| it.is_saved(record));
-        stage.now() - began
+    let writer = stage.writer(HOME);
+    // The leader counts on itself and the quicker follower, which is nearly always an entry ahead.
+    stage.slow_disk(NODES[2], Duration::from_micros(1500));
+    let append_for = |stage: &mut Stage, time: Duration| {
+        let append = |_| {
+            stage.run_for(ms(1));
+            (stage.now(), stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 20)]))
+        };
+        Vec::from_iter((0..time.as_millis()).map(append))
     };
-    (0..20).for_each(|_| _ = save(&mut stage));
+    append_for(&mut stage, ms(50));
     stage.stall_logs(LEADER);
-    let waits = Vec::from_iter((0..12).map(|_| save(&mut stage)));
-    assert!(waits[0] < ms(14) && waits[1..].iter().all(|&it| it < ms(4)), "{waits:?}");
+    // The first commit of the stall waits for a tick.
+    append_for(&mut stage, ms(15));
+    let records = append_for(&mut stage, ms(30));
+    append_for(&mut stage, ms(25));
+    let wait = |(sent, record): (Duration, RecordId)| {
+        stage.history.borrow()[record].settled.unwrap() - sent
+    };
+    let waits = Vec::from_iter(records.into_iter().map(wait));
+    assert!(waits.iter().all(|&it| it < ms(10)), "{waits:?}");
 }
