@@ -153,7 +153,9 @@ async fn inherit(
     writer: &Writer,
 ) -> Option<(Catalog, Option<Run>)> {
     let Some(last) = writer.fence().last else {
-        let first = Catalog::founded(cluster, &client.topology().await, Settings::default());
+        // Only a new cluster gets them unasked, since an upgrade should not raise what workers take.
+        let settings = Settings { auto_standbys: true, ..Settings::default() };
+        let first = Catalog::founded(cluster, &client.topology().await, settings);
         return Some((first, None));
     };
     let spec = ReadSpec { through: Some(last.stamp), ..ReadSpec::new([CATALOG_TAG]) };

@@ -34,7 +34,7 @@ pub struct Changes {
     /// Whether tasks are drawn to the machine that leads their home shard [at first: true]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     colocate: Option<bool>,
-    /// Whether a task with over 128 MiB of state gets a standby that keeps only its indexes, if its job has none [at first: false]
+    /// Whether a task with over 128 MiB of state gets a standby that keeps only its indexes, if its job has none [at first: true]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     auto_standbys: Option<bool>,
 }
