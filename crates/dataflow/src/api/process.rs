@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use tagline_state::encoding::put;
 use tagline_state::{
-    Announcing, Backlog, BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists,
-    Floor, Grace, Key, Moment, Offer, OfferKey, Once, ProgressCounter, Queues, SharedStore, Table,
-    Time, TimeQueue, View, Warmer, key_hash,
+    Backlog, BlockStore, Data, Evict, Evictor, ExpireBy, Expiring, ExpiringLists, Floor, Grace,
+    Key, Moment, Offer, OfferKey, Once, ProgressCounter, Queues, SharedStore, Table, Time,
+    TimeQueue, View, Warmer, key_hash,
 };
 
 use super::aged_timers::{AgedTimers, Birth, YoungTimers};
@@ -748,14 +748,11 @@ impl<P: Process> Running<P> {
         key_of: &dyn Fn(&P::In) -> P::Key,
         announces_keys: bool,
     ) {
-        if batch.len() == 1 {
+        if !self.is_all_here || batch.len() == 1 {
             return;
         }
         if announces_keys {
-            let arenas = if self.is_all_here { &[][..] } else { &self.arenas };
-            arenas.iter().for_each(|it| _ = it.borrow_mut().set_announcing(Announcing::Warming));
             run.for_each(batch, |row| self.process.prefetch(&key_of(&row.event), &row.event));
-            arenas.iter().for_each(|it| _ = it.borrow_mut().set_announcing(Announcing::Exact));
         } else if !self.warmers.is_empty() {
             let mut key = Vec::new();
             run.for_each(batch, |row| {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tagline_batch::Unpacker;
 use tagline_log::{Position, Slice, Tag};
 use tagline_state::encoding::DecodeError;
-use tagline_state::{Announcing, FetchCounts, Time};
+use tagline_state::{Announcing, FetchCounts, ProgressCounter, Time};
 
 use super::inputs::Input;
 use super::operator_chain::OperatorChain;
@@ -277,6 +277,7 @@ impl OperatorChain {
             }
             let (shuffle, _) = link.take_header(&mut rest, &mut watermarks)?;
             let shuffle = self.graph.shuffles.get(shuffle).ok_or(DecodeError)?;
+            ProgressCounter::beat();
             let origin = step.origin.insert(Origin::new(slice.tag, slice.shard, offset));
             let watermark = (&shuffle.received, Time::MIN);
             let mut run = RunAhead { origin, watermark, held, scouting: Some(scouting) };

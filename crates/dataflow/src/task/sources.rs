@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use tagline_batch::{Batch, Records, Unpacker};
 use tagline_log::{ClockLead, Slice};
-use tagline_state::Time;
+use tagline_state::{ProgressCounter, Time};
 
 use super::operator_chain::{OperatorChain, settle};
 use super::scout::MAX_MISSES_AHEAD;
@@ -148,6 +148,7 @@ impl OperatorChain {
         let intake = &mut self.graph.inlets[inlet].intake;
         for offset in (start..end).step_by(BATCH_RECORDS as usize) {
             step.origin = Some(source.origin(offset));
+            ProgressCounter::beat();
             let count = BATCH_RECORDS.min(end - offset) as usize;
             let is_whole =
                 intake.scout(step, &mut records, count, mark.logged_ms as Time, scouting)?;

@@ -37,10 +37,7 @@ impl Task {
         // A turn that finds events deferred takes no others, so that a commit can follow it.
         let takes_input = !self.step.is_deferring();
         let earlier_items = self.step.outbox.items();
-        // Deferred events wait for every fetch, so any more would only prolong that.
-        if takes_input {
-            self.scout(unpacker);
-        }
+        self.scout(unpacker);
         self.start_wave();
         self.run_deferred();
         let is_closing = self.is_finishing_to_close();

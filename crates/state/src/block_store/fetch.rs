@@ -29,16 +29,13 @@ pub struct Span {
     pub through: Stamp,
 }
 
-/// What the announcement of a key does while some blocks are only in the log. Unless it is exact, it says that the key
-/// cannot be used now.
+/// What the announcement of a key does while some blocks are only in the log.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Announcing {
     /// It looks the key up, and asks for its block.
     #[default]
     Exact,
-    /// It only starts the cache misses of that lookup.
-    Warming,
-    /// It starts them, and the lookups of many keys are made together later.
+    /// It starts the cache misses of that lookup, and says that the key cannot be used now. Many keys are looked up together later.
     Batched,
 }
 
@@ -107,7 +104,7 @@ impl BlockStore {
         }
         self.index.prefetch(fingerprint);
         self.cold.warm(fingerprint);
-        if !is_all_here && self.fetches.announcing == Announcing::Batched {
+        if !is_all_here {
             let Fetches { noted, noted_keys, .. } = &mut self.fetches;
             noted_keys.extend_from_slice(key);
             noted.push((fingerprint, noted_keys.len()));
