@@ -1,7 +1,7 @@
 # A task starts before its indexes are built
 
 **Decision.** A successor only sorts the fingerprints of its sealed indexes into groups, and then runs (`state/src/block_store/staged.rs`). A lookup scans its group until that has been entered.
-A task with 14 million keys now runs after 0.13 s instead of 0.4. **A very busy task still falls behind afterwards**, for [another reason](#what-is-left), and `--auto-standbys` stays off.
+A task with 14 million keys now runs after 0.13 s instead of 0.4. **A very busy task still falls behind afterwards**, for [another reason](#what-is-left), and `--auto-standbys` stayed off. [Scouting](scouting.md) has since changed both.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A large task can have a standby that keeps only its indexes
 
-**Decision.** With `tagline settings --auto-standbys`, a task with over 128 MiB of state that is fetched on demand gets a standby although its job has none, if workers run on several machines (`controller/src/auto_standbys.rs`).
+**Decision.** With `tagline settings --auto-standbys`, which a new cluster has [by default](#the-third-race), a task with over 128 MiB of state that is fetched on demand gets a standby although its job has none, if workers run on several machines (`controller/src/auto_standbys.rs`).
 That standby keeps the indexes and the newest sixteenth of the blocks (`state/src/block_store/fetch.rs`). A task that is taking over gets every other turn of its thread (`worker/src/run_queue.rs`).
 
 ## The problem
@@ -45,9 +45,21 @@ Most clicks are for recent impressions, so the newest blocks are kept. State tha
 The first try took over at once, and then fell ever further behind. A worker spread its running tasks over its threads, and its standbys too, but each without regard to the other. So the first standby sat beside the first running task,
 and when it took over, two joins would share a thread while others were idle. That was found by reading, and fits the figures. A task that is moved is a standby first, so moved tasks piled up on the first thread in the same way. A standby now keeps away from the tasks that run (`worker/src/supervisor.rs`).
 
+## The third race
+
+It stayed off at first, because charges waited no less. Once successors [scouted their input](scouting.md#at-full-size), it won in all eight variants. It is now on in new clusters. An upgraded one keeps its setting.
+
+| a join with 28 million keys, at 750,000 events/s | with | without |
+| --- | --- | --- |
+| Until the first commit | 20 to 26 ms | 730 to 950 ms |
+| Events a second in the next 4 s, in the variant that was kept | 698,000 | 483,000 |
+
+It costs about 0.2 cores at that rate, which is a quarter of what the join takes, and about 9 bytes for each key. A cluster on one machine gets no such standby, so the main job's cores there are unchanged, and so are small jobs.
+An index cannot leave memory. So a worker whose running tasks pin over 40% of its budget asks for no standbys for them (`worker/src/process/memory_budget.rs`). That assumes that workers are alike, and only a unit test covers it.
+The default was not run on many machines.
+
 ## What is left
 
-- **It was meant to be the default, and is not.** The benchmark was not repeated after that fix, so the only runs show a longer wait with the standby than without. Repeat them, and measure its CPU, before turning it on.
-- A standby still applies the whole changelog, so it saves memory and not CPU. That cost was not measured apart.
+- A standby still applies the whole changelog, so it saves memory and not CPU.
 - A standby is built only once the workers have stopped coming and going, so a second failure soon after the first finds none.
 - [A later run](staged-indexes.md#what-is-left) with 28 million keys in a task left it off, and suggests another cause for that longer wait.
