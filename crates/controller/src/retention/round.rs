@@ -98,16 +98,19 @@ impl<C: Cluster> Round<'_, C> {
         for some in tags.chunks(SEEKS_AT_ONCE) {
             let found = join_all(some.iter().map(|info| self.partition(info, floors))).await;
             outcome = outcome.and(self.first_failure(&found).await?);
+            let mut once_compacted = Vec::new();
             for (info, found) in some.iter().zip(found) {
                 match found {
-                    Ok(None) if self.may_have_survivors(info) => {
-                        trims.extend(self.trim_by_age(info))
-                    }
+                    Ok(None) if self.may_have_survivors(info) => once_compacted.push(info),
                     Ok(None) => trims.extend(self.trim_deleted(info)),
                     Ok(partition) => partitions.extend(partition),
                     Err(_) => trims.extend(self.trim_by_age(info)),
                 }
             }
+            let found = once_compacted.into_iter().map(|info| self.trim_once_compacted(info));
+            let found = join_all(found).await;
+            outcome = outcome.and(self.first_failure(&found).await?);
+            trims.extend(found.into_iter().flatten().flatten());
         }
         // Tags are ordered by space first, so this brings each stream's partitions together.
         partitions.sort_by_key(|it| it.info.tag);
@@ -192,7 +195,7 @@ impl<C: Cluster> Round<'_, C> {
     }
 
     /// A search passes over slices that were compacted, and a trim up to what it finds would end their
-    /// survivors. So such a partition is trimmed here by age alone, and the cleaner sees to its size.
+    /// survivors. So such a partition is not trimmed here by its size, and the cleaner sees to that.
     fn may_have_survivors(&self, info: &TagInfo) -> bool {
         self.stream_of(info.tag).is_some_and(|it| it.cleanup.was_ever_compacted)
     }
@@ -206,9 +209,30 @@ impl<C: Cluster> Round<'_, C> {
 
     /// The trim for a partition whose first offset has been raised beyond all of its slices.
     fn trim_deleted(&self, info: &TagInfo) -> Option<Trim> {
-        let last = info.last.filter(|it| it.end_offset() <= info.expired_below)?;
+        self.trim_if_deleted(info, info.last?)
+    }
+
+    /// The trim through `last`, if all of that is below the partition's first offset.
+    fn trim_if_deleted(&self, info: &TagInfo, last: SliceMeta) -> Option<Trim> {
+        let last = Some(last).filter(|it| it.end_offset() <= info.expired_below)?;
         let end = self.allowed_end(self.stream_of(info.tag)?, info, last.stamp)?;
         Some((info.tag, end, if end == last.stamp { last.end_offset() } else { 0 }))
+    }
+
+    /// The trim for a partition that [may have survivors](Self::may_have_survivors). If none is due by age, it takes the
+    /// slices below the first offset, which was raised without a trim if a consumer had just been told the old one.
+    /// That ends no survivors that anyone could read.
+    async fn trim_once_compacted(&self, info: &TagInfo) -> Result<Option<Trim>, Failure> {
+        let by_age = self.trim_by_age(info);
+        let may_have_hidden_slices = info.expired_below > info.arrival_offset
+            && info.last.is_some_and(|last| last.stamp > info.trimmed)
+            && info.live_survivors().is_none()
+            && self.is_resident(info);
+        if by_age.is_some() || !may_have_hidden_slices {
+            return Ok(by_age);
+        }
+        let last_hidden = self.seek(info.tag, Seek::Offset(info.expired_below - 1)).await?;
+        Ok(last_hidden.and_then(|it| self.trim_if_deleted(info, it)))
     }
 
     async fn seek(&self, tag: Tag, seek: Seek) -> Result<Option<SliceMeta>, Failure> {

@@ -7,6 +7,7 @@ use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use serde_json::json;
 
+use crate::configs::set;
 use crate::harness::{Cluster, PATIENCE, persist, until};
 use crate::wire::*;
 
@@ -236,6 +237,31 @@ fn a_consumer_that_was_just_told_the_beginning_can_read_it_although_retention_mo
         };
         until(|| Ok(bytes().unwrap() <= batch(&["c"], None).len() as u64));
         until(|| Ok(seeker.fetch(0) == Err(OffsetOutOfRange)));
+    }
+}
+
+#[test]
+fn expired_records_that_were_kept_for_a_consumer_free_their_room_although_the_limit_is_lifted() {
+    for (earlier_policy, later_batches) in [("delete", 1), ("compact", 0), ("compact", 1)] {
+        let cluster = Cluster::start(&["--partitions", "1"]);
+        let (mut seeker, mut other) = (cluster.leader(), cluster.leader());
+        set(&mut other, "cleanup.policy", earlier_policy);
+        set(&mut other, "cleanup.policy", "delete");
+        persist(|| other.produce(batch(&["a"], None)));
+        assert_eq!(seeker.list_offset(EARLIEST), Ok(0));
+        set(&mut other, "retention.ms", 1);
+        until(|| Ok(other.fetch(0) == Err(OffsetOutOfRange)));
+        set(&mut other, "retention.ms", -1);
+        let later = batch(&["b"], None);
+        (0..later_batches).for_each(|_| _ = other.produce(later.clone()).unwrap());
+        drop(seeker);
+
+        until(|| {
+            let printed = cluster.cli().run(&["stream", "describe", TOPIC, "--json"]).unwrap();
+            let described: serde_json::Value = serde_json::from_str(&printed).unwrap();
+            Ok(described["offsets"][0]["bytes"] == later_batches * later.len())
+        });
+        assert_eq!(other.fetch(1).unwrap().0.len(), later_batches);
     }
 }
 
