@@ -64,7 +64,9 @@ pub(super) struct Evidence {
     loss: Score,
     lost_clients: Score,
     slow_links: Score,
-    /// Periods in which the node shows no sign, while most peers are far worse.
+    /// Whether the last period gave a reason to give way, other than lost clients or a hang.
+    pub is_slow: bool,
+    /// Periods in which the node shows no sign, while peers are far worse.
     worse_peers: Score,
     /// The slowest that any peer's syncs have lately been, while that peer was not sick.
     peers_spell_ms: f32,
@@ -77,6 +79,22 @@ impl Evidence {
 
     pub fn are_peers_worse(&self) -> bool {
         self.worse_peers.0 == PLAIN_PERIODS
+    }
+}
+
+/// Whether one more node may give way.
+#[derive(Clone, Copy)]
+struct Room {
+    /// Without a majority of peers that are well, commits need that node whoever leads.
+    can_be_spared: bool,
+    /// Where machines are slow by turns, whoever takes over gets slower too. So only a few go for that.
+    can_be_relieved: bool,
+}
+
+impl Room {
+    fn beside(out: usize, peers: &[HealthReport]) -> Self {
+        let can_be_relieved = can_spare_another(out, peers.len() + 1);
+        Self { can_be_spared: 2 * out < peers.len(), can_be_relieved }
     }
 }
 
@@ -142,31 +160,38 @@ impl Health {
         let loses_packets = seen.loss.count(is_lossy, PLAIN_PERIODS) && are_peers_sound;
         let has_lost_clients = seen.lost_clients.count(is_unreachable, PLAIN_PERIODS / 2);
         let is_far = seen.slow_links.count(has_slow_links, link_periods);
-        let is_better =
-            !(has_slow_syncs || is_lossy || is_unreachable) && is_far_better(&own, peers);
-        seen.worse_peers.count(is_better, PLAIN_PERIODS);
 
-        // Without a majority of peers that are well, commits need this node whoever leads.
         let is_out =
             |peer: &&HealthReport| peer.fitness == Fitness::Sick && !peer.is_only_unreachable;
         let out = peers.iter().filter(is_out).count();
-        let can_be_spared = 2 * out < peers.len();
-        // Where machines are slow by turns, whoever takes over gets slower too. So only a few go for that.
-        let can_be_relieved = can_spare_another(out, peers.len() + 1);
+        let Room { can_be_spared, can_be_relieved } = Room::beside(out, peers);
+        let is_in_the_way = !(is_starved || is_paused || has_slow_links)
+            && keeps_a_peer_leading(&own, Room::beside(out + 1, peers), peers);
+        let should_make_way = !(has_slow_syncs || is_lossy || is_unreachable)
+            && (is_in_the_way || is_far_better(&own, peers));
+        seen.worse_peers.count(should_make_way, PLAIN_PERIODS);
+
         // Starvation also slows syncs and links, and loses packets.
         let or_starved = |symptom| if was_starved { Symptom::StarvedOfCpu } else { symptom };
         let slow_syncs =
             if is_host_to_blame { Symptom::StarvedOfCpu } else { or_starved(Symptom::SlowDisk) };
         let slow_links = known_links.unwrap_or(Symptom::SlowLinks(own.round_trip_ms));
         let findings = [
-            (is_slowest && is_hung, Symptom::SlowDisk),
             ((is_paused || is_starved_for_long) && can_be_relieved, Symptom::StarvedOfCpu),
             (is_slowest && can_be_spared || is_slow_for_long && can_be_relieved, slow_syncs),
             (loses_packets && can_be_spared, or_starved(Symptom::LossyLinks)),
-            (has_lost_clients, Symptom::UnreachableByClients),
             (is_far && can_be_spared, or_starved(slow_links)),
         ];
-        findings.into_iter().find_map(|(is_found, symptom)| is_found.then_some(symptom))
+        let slowness = findings.into_iter().find_map(|(is_found, it)| is_found.then_some(it));
+        seen.is_slow = slowness.is_some();
+        // A node names one symptom, and slowness must not hide those for which `tagline wait` fails.
+        if is_slowest && is_hung {
+            Some(Symptom::SlowDisk)
+        } else if has_lost_clients {
+            Some(Symptom::UnreachableByClients)
+        } else {
+            slowness
+        }
     }
 
     fn has_slow_syncs(&self, sync_ms: Option<u16>, peers: &[HealthReport]) -> bool {
@@ -180,6 +205,15 @@ impl Health {
         let sync_ms = sync_ms.filter(|&it| !is_busier || it >= CPU_BOUND_SLOW_SYNC_MS);
         hangs_alone || sync_ms.is_some_and(|it| is_far_worse(it, usual_ms, SLOW_SYNC_MS))
     }
+}
+
+/// Whether a peer is often paused or has slow links, and has no `room` to give way while this node is out.
+fn keeps_a_peer_leading(own: &HealthReport, room: Room, peers: &[HealthReport]) -> bool {
+    peers.iter().filter(|peer| peer.fitness != Fitness::Sick).any(|peer| {
+        !room.can_be_relieved && is_slow_alone(peer.paused_ms, [own.paused_ms].into_iter())
+            || !room.can_be_spared
+                && is_far_worse(peer.round_trip_ms, own.round_trip_ms, SLOW_ROUND_TRIP_MS)
+    })
 }
 
 /// Whether most of its peers are far worse than this node in some way.

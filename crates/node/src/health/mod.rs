@@ -49,6 +49,8 @@ const CRAWLING_PERIODS: u32 = 15;
 const HUNG_READ_PERIODS: u32 = 25;
 /// Sickness is no relapse if the node has been well for this long.
 const CALM_TICKS: u64 = 6000;
+/// `tagline wait` fails while a node is out for lost clients, so that absence stops growing at half a minute.
+const MOST_TIMES_UNREACHABLE: u32 = 2;
 
 /// How fit a node is to lead, best first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -205,7 +207,10 @@ impl Health {
                 self.times_sick = if is_relapse { self.times_sick.saturating_add(1) } else { 1 };
                 tracing::warn!(%symptom, times = self.times_sick, "this node is sick, and hands over what it leads");
             }
-            self.sick_until_tick = tick + absence(self.times_sick).div_duration_f64(TICK) as u64;
+            let is_unreachable = symptom == Symptom::UnreachableByClients;
+            let most_times = if is_unreachable { MOST_TIMES_UNREACHABLE } else { u32::MAX };
+            self.sick_until_tick =
+                tick + absence(self.times_sick.min(most_times)).div_duration_f64(TICK) as u64;
         } else if (tick >= self.sick_until_tick || self.evidence.are_peers_worse())
             && self.symptom.take().is_some()
         {
@@ -214,7 +219,8 @@ impl Health {
                 self.probation.begin(tick);
             }
         }
-        self.vitals.is_only_unreachable = self.symptom == Some(Symptom::UnreachableByClients);
+        self.vitals.is_only_unreachable =
+            self.symptom == Some(Symptom::UnreachableByClients) && !self.evidence.is_slow;
         self.vitals.fitness = match self.symptom {
             Some(_) => Fitness::Sick,
             None if self.probation.lasts_at(tick) => Fitness::OnProbation,

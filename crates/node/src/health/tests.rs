@@ -201,3 +201,35 @@ fn a_badly_starved_node_goes_for_commits_of_twice_its_peers_and_stays_out_while_
         [true, false, false]
     );
 }
+
+#[test]
+fn slow_syncs_do_not_hide_lost_clients_and_no_commit_counts_on_such_a_node() {
+    let mut health = Health { clients: ClientContact::Lost, ..Health::default() };
+    health.times_sick = 4;
+    for period in 1..=10 {
+        let (start, written) = (Duration::from_secs(period), WriteSeq::MAX);
+        health.sync_time.observe(start, written, WriteSeq::default());
+        health.sync_time.observe(start + Duration::from_millis(30), written, written);
+        health.end_period(period * PERIOD_TICKS, &[peer(ClientContact::Serving); 2]);
+    }
+    assert_eq!(health.symptom, Some(Symptom::UnreachableByClients));
+    assert!(!health.vitals.is_only_unreachable);
+    assert_eq!(health.sick_until_tick, 10 * PERIOD_TICKS + 3000);
+}
+
+#[test]
+fn a_node_that_has_recovered_makes_way_for_one_paused_or_distant_peer_only_if_that_needs_its_place()
+{
+    let well = HealthReport::default();
+    let makes_way = |peer: HealthReport, others: usize| {
+        let (mut health, mut peers) = (Health::default(), vec![well; others]);
+        peers.push(peer);
+        health.conclude(0, Some(Symptom::SlowDisk));
+        (1..=10).for_each(|period| health.end_period(period * PERIOD_TICKS, &peers));
+        !health.is_sick()
+    };
+    let distant = HealthReport { round_trip_ms: 60, ..well };
+    assert_eq!([makes_way(distant, 1), makes_way(distant, 3)], [true, false]);
+    let paused = HealthReport { paused_ms: 900, ..well };
+    assert_eq!([1, 3, 10].map(|others| makes_way(paused, others)), [true, true, false]);
+}
