@@ -173,11 +173,6 @@ impl Clock {
         self.uptime_ns / MILLISECOND_NS
     }
 
-    /// How much of the logged time is not uptime. Only its differences mean anything.
-    pub(super) fn downtime_ms(&self) -> u64 {
-        self.logged_ms().saturating_sub(self.uptime_ms())
-    }
-
     /// Set while the last reading of the wall clocks is not believed.
     pub fn skew(&self) -> Option<ClockSkew> {
         let wall_ms = self.doubted_ns? / MILLISECOND_NS;

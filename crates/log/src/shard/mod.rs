@@ -260,11 +260,7 @@ impl ShardState {
         proposal: Proposal<&'a [u8]>,
         mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
-        let downtime_ms = self.clock.downtime_ms();
         self.clock.advance(proposal.clock, self.format);
-        if self.format >= 23 {
-            self.transactions.note_outage(self.clock.downtime_ms().saturating_sub(downtime_ms));
-        }
         self.has_proposal_in_term = true;
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
@@ -442,8 +438,8 @@ impl ShardState {
         data: &'a [u8],
         effects: &mut Effects<'a>,
     ) -> SliceMeta {
-        let (stamp, logged_ms) = (self.last_stamp, self.clock.logged_ms());
-        let lead = self.transactions.lead(tag, self.clock.lead(self.format));
+        let (stamp, logged_ms, lead) =
+            (self.last_stamp, self.clock.logged_ms(), self.clock.lead(self.format));
         let mark = SliceMeta {
             stamp,
             count,

@@ -3,7 +3,6 @@
 mod apply;
 mod names;
 mod numbering;
-mod outages;
 mod slot;
 mod slots;
 mod staging;
@@ -18,9 +17,8 @@ use super::Tags;
 use crate::transaction::{
     NameState, Overdue, OverdueReason, Phase, SlotFilter, SlotState, StagedTag, TransactionId,
 };
-use crate::{ClockLead, FieldSince, ShardId, SliceRange, Spaces, Tag};
+use crate::{ShardId, SliceRange, Spaces, Tag};
 use names::Names;
-use outages::Outages;
 use slots::Slots;
 
 pub(super) use slots::MovedSlot;
@@ -38,8 +36,6 @@ const MAX_LISTED: usize = 1000;
 pub struct Transactions {
     names: Names,
     slots: Slots,
-    #[serde(with = "FieldSince::<23>")]
-    outages: Outages,
 }
 
 impl Transactions {
@@ -91,18 +87,6 @@ impl Transactions {
     /// How much would be stored if all its slots were published.
     pub fn staged_bytes(&self) -> u64 {
         self.slots.bytes()
-    }
-
-    /// Notes that the shard's logged time has gained so much on its uptime.
-    #[inline]
-    pub(super) fn note_outage(&mut self, length_ms: u64) {
-        self.outages.note(length_ms, &self.slots);
-    }
-
-    /// The lead for the next slice of a tag. It leaves out the outages that the tag's open transactions have waited through.
-    #[inline]
-    pub(super) fn lead(&mut self, tag: Tag, of_clock: ClockLead) -> ClockLead {
-        self.outages.lead(tag, of_clock, &self.slots)
     }
 
     pub(super) fn may_publish_to(&self, spaces: &Spaces, tags: &Tags) -> bool {

@@ -75,11 +75,6 @@ impl Slots {
         self.slots.get(&id)
     }
 
-    /// Each transaction with each of its tags.
-    pub fn shares(&self) -> impl Iterator<Item = (TransactionId, Tag)> {
-        self.slots.iter().flat_map(|(&id, slot)| slot.shares.keys().map(move |&tag| (id, tag)))
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (TransactionId, &Slot)> {
         self.slots.iter().map(|(&id, slot)| (id, slot))
     }

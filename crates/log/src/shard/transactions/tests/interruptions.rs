@@ -194,23 +194,17 @@ fn a_slot_whose_batches_were_given_up_still_ends() {
 }
 
 #[test]
-fn the_marks_of_a_transactions_tag_leave_an_outage_out_until_it_is_published() {
-    for (format, held_s) in [(22, 0), (FORMAT, 25)] {
-        let mut shard = Shard::with_slot(&[A]);
-        shard.state.format = format;
-        shard.wall_ms += 25_000;
-        let clock = ClockReading { wall_ns: shard.wall_ms * 1_000_000, ..ClockReading::default() };
-        let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, Vec::new());
-        shard.state.apply(Proposal { floor, ceiling, clock, commands }, |_, _| {});
-        shard.stage(A, 0, "a").unwrap();
-        let lead_s = |shard: &mut Shard, tag| {
-            shard.send(Command::Publish(vec![PublishItem::new(tag, 1, None, "p".into())])).unwrap();
-            shard.slices.last().unwrap().1.lead.logged_s
-        };
-        shard.wait(3000);
-        assert_eq!([A, B].map(|tag| lead_s(&mut shard, tag)), [held_s, 0]);
-        shard.publish(FIRST);
-        assert_eq!(lead_s(&mut shard, A), 0);
+fn an_open_transaction_changes_no_clock_in_its_tags_marks_after_an_outage() {
+    let mut shard = Shard::with_slot(&[A]);
+    shard.wall_ms += 25_000;
+    let clock = ClockReading { wall_ns: shard.wall_ms * 1_000_000, ..ClockReading::default() };
+    let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, Vec::new());
+    shard.state.apply(Proposal { floor, ceiling, clock, commands }, |_, _| {});
+    shard.stage(A, 0, "a").unwrap();
+    shard.wait(3000);
+    for tag in [A, B] {
+        shard.send(Command::Publish(vec![PublishItem::new(tag, 1, None, "p".into())])).unwrap();
+        assert_eq!(shard.slices.last().unwrap().1.lead, crate::ClockLead::default());
     }
 }
 
