@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tagline_stream::{
-    AgedTimers, Chores, ClusterFormat, Either, Expiring, Novelty, Once, Out, Packed, Process,
-    Shortage, Side, State, Time, millis,
+    AgedTimers, Chores, Either, Expiring, Novelty, Once, Out, Packed, Process, Shortage, Side,
+    State, Time, millis,
 };
 
 use crate::carry::Forwarded;
@@ -24,7 +24,7 @@ use crate::room::{RoomPolicy, WhenFull};
 use crate::version::Version;
 use crate::waiting_clicks::{ANNEX_HOST, Overdue, Waiting, WaitingClicks};
 use find::{Found, Place};
-use novelty::NONE_FORGOTTEN;
+use novelty::{MARGIN_FORMAT, NONE_FORGOTTEN};
 
 /// The most clicks that one call releases. All that a call does is in memory at once, for one commit.
 const RELEASE_CLICKS: usize = 256;
@@ -52,9 +52,6 @@ pub struct Join<V: Version> {
     /// The part of the grace that is promised.
     grace: Time,
     skew: Time,
-    /// The first attribution and the skew. The floor of the charges is stored this much too low, so it never changes.
-    margin: Time,
-    format: ClusterFormat,
     /// Kept for the attribution and the grace, and until *both* watermarks are past the attribution. What is
     /// kept beyond the promised grace is archived, and only clicks look for it.
     pub held: Expiring<Packed, Held<V::Charged>>,
@@ -94,14 +91,12 @@ impl<V: Version> Join<V> {
             false => state.aged_timers("young clicks", deadlines),
         };
         let skew = millis(skew).min(Time::MAX / 2);
-        let margin = expiry_offset + skew;
+        let (margin, format) = (attribution.max(expiry_offset) + skew, state.cluster_format());
         Self {
             attribution,
             expiry_offset,
             grace: millis(grace.promised()),
             skew,
-            margin,
-            format: state.cluster_format(),
             // Every impression goes in here, and `Packed` has its own tests of being read back.
             held: held.delayed_by(attribution - expiry_offset).without_read_back().on_demand(),
             old_floors,
@@ -115,7 +110,7 @@ impl<V: Version> Join<V> {
             charges: V::REMEMBERS.then(|| {
                 state
                     .archived_once_with_notes("charges")
-                    .with_margin(margin, attribution)
+                    .with_margin(margin, attribution, move || format.has(MARGIN_FORMAT))
                     .without_read_back()
             }),
         }

@@ -7,6 +7,7 @@ use tagline_stream::{Archived, Drained, Keys, Movable, Once, Out, Packed, Placem
 use crate::events::Id;
 use crate::held::{Held, pack};
 use crate::join::{ChargedBy, Join};
+use crate::old_floors::UPPER_FLOOR_KEY;
 use crate::outcomes::{Outcome, Reason};
 use crate::version::Version;
 use crate::waiting_clicks::Waiting;
@@ -23,7 +24,7 @@ pub enum Entry<C> {
         id: Id,
         click: Waiting,
     },
-    /// `partition` is a key of [`OldFloors`](crate::old_floors::OldFloors).
+    /// `partition` is a key of [`OldFloors`](crate::old_floors::OldFloors), or [`UPPER_FLOOR_KEY`].
     Floor {
         partition: u32,
         floor: Time,
@@ -104,7 +105,9 @@ impl<V: Version> Movable for Join<V> {
         let old = old.into_iter().map(|(partition, floor)| Entry::Floor { partition, floor });
         let (dropped, forgotten) = (self.held.floor(), self.charges.as_ref().map(Once::floor));
         let floors = forgotten.map(|forgotten| Entry::Floors { dropped, forgotten });
-        old.chain(floors).map(Into::into).collect()
+        let upper = self.charges.as_ref().map(Once::upper_floor).filter(|&it| Some(it) > forgotten);
+        let upper = upper.map(|floor| Entry::Floor { partition: UPPER_FLOOR_KEY, floor });
+        old.chain(upper).chain(floors).map(Into::into).collect()
     }
 
     fn on_entry(&mut self, entry: V::Entry, logged: Time) {
@@ -129,6 +132,9 @@ impl<V: Version> Movable for Join<V> {
                     self.resume_deadline(&id, &click);
                 }
                 self.waiting.push(&id, click);
+            }
+            Entry::Floor { partition: UPPER_FLOOR_KEY, floor } => {
+                self.charges.iter_mut().for_each(|it| it.raise_upper_floor(floor));
             }
             Entry::Floor { partition, floor } => self.old_floors.raise(partition, floor, logged),
             Entry::Charges { id, times } => {

@@ -111,6 +111,58 @@ fn a_click_is_not_charged_again_to_a_copy_of_its_forgotten_impression_that_has_a
 }
 
 #[test]
+fn nor_is_it_if_the_attribution_has_been_lengthened() {
+    let mut it = Exchange::with_horizon("4m", 1);
+    it.job.upgrade_with(BILLING, &[("attribution", "2m")]).unwrap();
+    it.pass(MINUTE);
+    for (id, ts) in [("i", START), ("other", START + 30 * SECOND)] {
+        it.show(id, ts);
+        it.click(id, START + MINUTE);
+    }
+    assert_eq!(it.settle(), ["charged"; 2]);
+    (0..10).for_each(|_| it.pass(MINUTE));
+    it.show("i", START + 50 * SECOND);
+    it.click("i", START + MINUTE);
+    assert_ne!(it.settle(), ["charged"]);
+}
+
+/// A charge of `START` has been forgotten, and an impression that is 15 s later has been dropped.
+fn with_a_forgotten_charge(format: u32, partitions: u32) -> Exchange {
+    let params = [("attribution", "20s"), ("grace", "10s"), ("horizon", "2m")];
+    let params = params.map(|(name, value)| (name.into(), value.into())).into();
+    let spec = JobSpec { partitions: Some(partitions), params, ..JobSpec::default() };
+    let job = Rehearsal::in_format(format, &[], BILLING, &spec).unwrap();
+    let mut it = Exchange { job, now: START };
+    it.job.set_log_time(START + 15 * SECOND);
+    it.show("never clicked", START + 15 * SECOND);
+    assert_eq!(it.pair("i", START), "charged");
+    (0..5).for_each(|_| it.pass(MINUTE));
+    it
+}
+
+#[test]
+fn format_22_has_no_margin_below_the_floor_and_none_is_added_to_its_floor_later() {
+    let mut it = with_a_forgotten_charge(22, 1);
+    it.job.raise_format();
+    it.job.upgrade_with(BILLING, &[("attribution", "40s")]).unwrap();
+    assert_eq!([it.pair("old", START), it.pair("new", START + 1)], ["expired", "charged"]);
+}
+
+#[test]
+fn rescales_keep_the_floor_that_refuses_where_it_is() {
+    let mut it = with_a_forgotten_charge(23, 5);
+    it.job.rescale(3).unwrap();
+    it.job.run();
+    it.job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
+    it.job.run();
+    it.job.crash();
+    for number in 0..8 {
+        assert_eq!(it.pair(&format!("old {number}"), START), "expired");
+    }
+    assert_eq!(it.pair("new", START + 1), "charged");
+}
+
+#[test]
 fn impressions_that_were_never_charged_refuse_nothing() {
     let mut it = Exchange::with_horizon("1m", 1);
     it.show("unclicked", START);

@@ -14,6 +14,7 @@ use super::keys::keys_of;
 use super::{Floor, Moment, Shed, ShedScope, View};
 use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, Time, put, recall};
+use crate::floor::Margin;
 use crate::keys::Keys;
 use crate::packed::Packed;
 use crate::round_trip::assert_readable;
@@ -81,9 +82,18 @@ impl<K: Data, V: Data> Expiring<K, V> {
     }
 
     /// Has the floor stay this far below the entries that are old enough, unless they are shed whatever their age.
-    pub(crate) fn with_margin(self, margin: Time) -> Self {
-        self.floor.iter().for_each(|it| it.borrow_mut().margin = margin);
+    pub(crate) fn with_margin(self, margin: Margin) -> Self {
+        self.floor.as_ref().expect("it has a floor").borrow_mut().margin = Some(margin);
         self
+    }
+
+    /// The floor and the margin that has been kept above it.
+    pub(crate) fn upper_floor(&self) -> Time {
+        self.floor.iter().map(|it| it.borrow_mut().upper()).fold(self.floor(), Time::max)
+    }
+
+    pub(crate) fn raise_upper_floor(&mut self, floor: Time) {
+        self.floor.iter().for_each(|it| it.borrow_mut().raise_upper(floor));
     }
 
     /// Whether the key has an entry that is held for its age, in the index or with one of these expiries in the archive.

@@ -23,6 +23,16 @@ const PERIODS: Time = 64;
 /// The last age of a period, and whether the offer is below its entry's expiry.
 pub type OfferKey = (Time, bool);
 
+/// Where the [upper floor](Floor::upper) is kept. No period ends then, so it never falls due.
+const UPPER_KEY: OfferKey = (Time::MAX, false);
+
+/// How far a floor stays below the offers that age has made due.
+pub(crate) struct Margin {
+    pub length: Time,
+    /// There is no margin until this says so, since earlier formats know no upper floor.
+    pub is_allowed: Box<dyn Fn() -> bool>,
+}
+
 /// How far the entries of one period may raise the floor.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Offer {
@@ -43,8 +53,7 @@ pub struct Floor {
     arena: Rc<RefCell<BlockStore>>,
     /// The offers that have not been taken.
     pub offers: Table<OfferKey, Offer>,
-    /// How far the floor stays below the offers that age has made due.
-    pub(crate) margin: Time,
+    pub(crate) margin: Option<Margin>,
     /// No offer becomes old enough until the cutoff's birth is above this.
     next_born: Time,
     /// None that is old enough is passed until the watermark is above this.
@@ -59,7 +68,7 @@ impl Floor {
         Self {
             arena,
             offers: Table::new(),
-            margin: 0,
+            margin: None,
             next_born: Time::MIN,
             next_expiry: Time::MIN,
             last_offer: None,
@@ -83,6 +92,15 @@ impl Floor {
             greatest = greatest.max(offer.expiry.saturating_sub_unsigned(offer.excess));
         });
         greatest
+    }
+
+    /// The greatest offer that was taken while there was a margin. It is stored, so a change of the margin does not move it.
+    pub(crate) fn upper(&mut self) -> Time {
+        self.offers.get(&UPPER_KEY).map_or(Time::MIN, |it| it.expiry)
+    }
+
+    pub(crate) fn raise_upper(&mut self, expiry: Time) {
+        self.add(UPPER_KEY, Offer { expiry, excess: 0 });
     }
 
     /// Notes an entry that may raise the floor to its expiry, but not above `cap`.
@@ -127,7 +145,7 @@ impl Floor {
         let (least_age, mut moves) = (self.arena.borrow().least_age(), Vec::new());
         self.offers.for_each(|key, &offer| {
             let end = period_end(key.0, now, least_age);
-            moves.extend((end != key.0).then_some((key, end, offer)));
+            moves.extend((end != key.0 && key != UPPER_KEY).then_some((key, end, offer)));
         });
         moves.iter().for_each(|(key, ..)| _ = self.offers.remove(key));
         moves.into_iter().for_each(|(key, end, offer)| self.add((end, key.1), offer));
@@ -139,7 +157,7 @@ impl Floor {
         let (born, watermark) = (self.arena.borrow().cutoff().born, self.watermark());
         let may_be_due = born > self.next_born || watermark > self.next_expiry;
         if may_be_due && !self.arena.borrow().is_cutoff_early() {
-            self.take_offers(born, watermark, self.margin);
+            self.take_offers(born, watermark, false);
         }
     }
 
@@ -153,9 +171,11 @@ impl Floor {
         if scope == ShedScope::All { Time::MAX } else { self.watermark() }
     }
 
-    /// Takes the offers of entries that were born and expire before these times.
-    fn take_offers(&mut self, born: Time, watermark: Time, margin: Time) {
-        let mut arena = self.arena.borrow_mut();
+    /// Takes the offers of entries that were born and expire before these times. If it `must_drop` those entries, a margin
+    /// lies above the offers and not below them.
+    fn take_offers(&mut self, born: Time, watermark: Time, must_drop: bool) {
+        let margin = self.margin.as_ref().filter(|it| (it.is_allowed)()).map(|it| it.length);
+        let mut taken = None;
         let (mut due, mut next_born, mut next_expiry) = (Vec::new(), Time::MAX, Time::MAX);
         self.offers.for_each(|key, &Offer { expiry, excess }| {
             if key.0 >= born {
@@ -163,10 +183,15 @@ impl Floor {
             } else if expiry >= watermark {
                 next_expiry = next_expiry.min(expiry);
             } else {
-                arena.raise_floor(expiry.saturating_sub_unsigned(excess).saturating_sub(margin));
+                taken = taken.max(Some(expiry.saturating_sub_unsigned(excess)));
                 due.push(key);
             }
         });
+        if let Some(offer) = taken {
+            let floor = offer.saturating_sub(margin.filter(|_| !must_drop).unwrap_or(0));
+            self.arena.borrow_mut().raise_floor(floor);
+            margin.inspect(|&it| self.raise_upper(floor.saturating_add(it)));
+        }
         self.last_offer = None;
         due.iter().for_each(|key| _ = self.offers.remove(key));
         (self.next_born, self.next_expiry) = (next_born, next_expiry);
@@ -183,13 +208,14 @@ fn period_end(born: Time, now: Time, least_age: Time) -> Time {
 impl Shed for Floor {
     fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
         let (watermark, mut births) = (self.watermark_for(scope), Vec::new());
-        self.offers.for_each(|key, it| births.extend((it.expiry < watermark).then_some(key.0)));
+        self.offers.for_each(|key, it| {
+            births.extend((it.expiry < watermark && key != UPPER_KEY).then_some(key.0))
+        });
         births.into_iter().min()
     }
 
     fn shed_before(&mut self, birth: Time, scope: ShedScope) {
         self.arena.borrow_mut().shed_before(birth);
-        let margin = if scope == ShedScope::All { 0 } else { self.margin };
-        self.take_offers(birth, self.watermark_for(scope), margin);
+        self.take_offers(birth, self.watermark_for(scope), scope == ShedScope::All);
     }
 }

@@ -13,6 +13,7 @@ use crate::block_store::{BlockStore, Drained};
 use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, Time};
 use crate::expiring::{Archived, Expiring};
+use crate::floor::Margin;
 use crate::keys::Keys;
 use crate::shed::{Shed, ShedScope};
 
@@ -63,11 +64,29 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
         Self { times: self.times.without_read_back() }
     }
 
-    /// Keeps each event until one that is `margin` later has passed the horizon too. A check with that tolerance then finds
+    /// Once `is_allowed`, keeps each event until one that is `length` later has passed the horizon too. A check with that tolerance then finds
     /// too old only what is no later than an event beyond the horizon. The watermark must be `delay` past that event too.
     #[doc(hidden)]
-    pub fn with_margin(self, margin: Time, delay: Time) -> Self {
+    pub fn with_margin(
+        self,
+        length: Time,
+        delay: Time,
+        is_allowed: impl Fn() -> bool + 'static,
+    ) -> Self {
+        let margin = Margin { length, is_allowed: Box::new(is_allowed) };
         Self { times: self.times.with_margin(margin).delayed_by(delay) }
+    }
+
+    /// The latest event that is beyond the horizon. The [floor](Once::floor) is below this by the margin, if there was one.
+    #[doc(hidden)]
+    pub fn upper_floor(&self) -> Time {
+        self.times.upper_floor()
+    }
+
+    /// Passes that on when state moves.
+    #[doc(hidden)]
+    pub fn raise_upper_floor(&mut self, floor: Time) {
+        self.times.raise_upper_floor(floor);
     }
 
     /// Whether an event that [`Once::check_within`] has seen may still be within the horizon.

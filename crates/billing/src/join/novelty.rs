@@ -11,7 +11,8 @@ use crate::version::Version;
 
 /// The floor of the charges when none has been forgotten. No `ts` is negative.
 pub(super) const NONE_FORGOTTEN: Time = -1;
-const MARGIN_FORMAT: u32 = 23;
+/// Workers of earlier formats refuse by the floor that drops charges.
+pub(super) const MARGIN_FORMAT: u32 = 23;
 
 impl<V: Version> Join<V> {
     /// Earlier versions remembered no charges. So the first time that this is called, all that they dropped or still
@@ -28,19 +29,14 @@ impl<V: Version> Join<V> {
                     charges.insert(&key, expiry - offset, latest.saturating_sub(offset));
                 }
             });
-            // Workers of earlier formats add no margin to the floor.
-            let margin = if self.format.has(MARGIN_FORMAT) { self.margin } else { 0 };
-            let forgotten = unread.saturating_sub(offset);
-            let floor = forgotten.saturating_sub(margin).max(forgotten.min(0));
-            charges.raise_floor(floor.max(NONE_FORGOTTEN));
+            charges.raise_floor(unread.saturating_sub(offset).max(NONE_FORGOTTEN));
         }
     }
 
     /// The latest `ts` of an impression whose charge, or that of a copy, may have been forgotten. Version 2 has none, nor
     /// has a task that has yet to [inherit](Join::inherit_charges).
     pub(super) fn forgotten_through(&self) -> Option<Time> {
-        let floor = self.charges.as_ref().map(Once::floor).filter(|&it| it >= NONE_FORGOTTEN)?;
-        Some(if floor == NONE_FORGOTTEN { floor } else { floor.saturating_add(self.margin) })
+        self.charges.as_ref().filter(|it| it.floor() >= NONE_FORGOTTEN).map(Once::upper_floor)
     }
 
     /// Judges an impression that repeats no young one. `old` is the expiry of an old one with its id, if the index has one.
