@@ -1,7 +1,5 @@
 //! Reading topics that exist already: Avro and Protobuf, and fields under other names or inside others.
 
-use std::time::UNIX_EPOCH;
-
 use smallvec::{SmallVec, smallvec};
 use tagline_stream::schema::{Column, Decoder, MessagePath, Reading, Scratch};
 use tagline_stream::{FlatObject, Job, JsonField, LogClocks, Message, Source};
@@ -105,7 +103,7 @@ impl<const N: usize> Mapping<N> {
     }
 }
 
-/// The milliseconds of a time in UTC such as `2027-01-10T18:39:07.250Z`.
+/// The milliseconds of a time such as `2027-01-10T18:39:07.250Z`. One without `Z` or an offset could be in any zone, and has none.
 #[inline]
 fn printed_time(field: JsonField<'_>) -> Option<u64> {
     let text = match field {
@@ -113,9 +111,7 @@ fn printed_time(field: JsonField<'_>) -> Option<u64> {
         JsonField::Json(text) => text.strip_prefix('"')?.strip_suffix('"')?,
         JsonField::Whole(_) | JsonField::Object => return None,
     };
-    // The parser ignores an offset that follows a fraction.
-    let time = humantime::parse_rfc3339_weak(text).ok().filter(|_| !text.contains('+'))?;
-    time.duration_since(UNIX_EPOCH).ok()?.as_millis().try_into().ok()
+    text.parse::<jiff::Timestamp>().ok()?.as_millisecond().try_into().ok()
 }
 
 /// Reads JSON by the paths of its fields.

@@ -6,6 +6,9 @@ use tagline_metadata::{Catalog, REGISTRY_FORMAT, Release};
 
 use crate::{Definition, Params};
 
+/// The first format whose workers know billing's `no-bids`.
+const NO_BIDS_FORMAT: u32 = 23;
+
 /// The parameter for an `--input`.
 pub(super) fn renaming(text: &str) -> Result<(String, String), &'static str> {
     let (name, other) = text.split_once('=').ok_or("write it like clicks=ad-clicks")?;
@@ -24,7 +27,11 @@ pub(super) fn pin_bare_types(
             || name.starts_with(START_PARAM)
             || (definition.kind() == "sql" && ["schemas", "output-format"].contains(&name.as_str()))
     };
-    if let Some(name) = params.keys().find(is_new).filter(|_| catalog.format() < REGISTRY_FORMAT) {
+    let is_too_new = |name: &&String| {
+        catalog.format() < REGISTRY_FORMAT && is_new(name)
+            || catalog.format() < NO_BIDS_FORMAT && *name == "no-bids"
+    };
+    if let Some(name) = params.keys().find(is_too_new) {
         bail!("the parameter {name} can be given only after `tagline upgrade finish`");
     }
     let Ok(graph) = definition.build(params) else { return Ok(()) };

@@ -50,6 +50,8 @@ async fn there_is_a_way_back_until_the_finish_and_then_the_old_release_is_turned
         restart(&mut cluster, node, true).await;
     }
     run(&cluster, "stream write notes before").unwrap();
+    let refusal = cluster.cli().run(&["job", "start", "billing", "--param", "no-bids=true"]);
+    assert!(format!("{:#}", refusal.unwrap_err()).contains("after `tagline upgrade finish`"));
     restart(&mut cluster, &mut processes[1], false).await;
     assert_eq!(cluster.cli().run(&["stream", "read", "notes"]).unwrap(), "before\n");
     let says = async |cluster: &LocalCluster, words: &str| {
