@@ -8,7 +8,7 @@
 
 **Fix.** The records are kept, so that the fetch gets just what it asks for (`metadata/src/sought_starts.rs`). A connection that is told the first offset has a lease on it for ten seconds.
 Retention goes on meanwhile, but only raises the first offset, which hides the records from everyone else. It trims them once no lease needs them. A tool that asks all the time is told the new offset, so it delays each trim by one round.
-The lease follows its reader, and ends when that stands still for a second or closes its connection. It does not reach what `DeleteRecords` has deleted. Nothing new is stored or sent.
+The lease follows its reader, and ends when that stands still for a second or closes its connection. It does not reach what `DeleteRecords` has deleted. It [waits for format 23](kept-records-are-skipped-in-a-rolling-upgrade.md).
 
 **What it broke at first.** A replay and a sink told from the trim point whether records were gone, and passed over the hidden ones in silence. `replay-silently-lacks-the-start-of-its-period` showed that before the fix was merged.
 They now also go by the first offset (`so_it_does_if_those_records_have_expired_and_are_not_trimmed_yet`). That also stops a replay whose period begins in a batch that `DeleteRecords` has cut.

@@ -18,6 +18,8 @@ use self::arrivals::Arrival;
 use super::sizes::{Usage, group, level};
 use super::{Cluster, ROUND};
 
+/// Replays and sinks of earlier formats would pass over records that have expired and are still kept.
+const LEASE_FORMAT: u32 = 23;
 /// On a shard that does not change, records may outlive their limit by one part in this many. The
 /// log knows their ages no better.
 const AGE_PRECISION: u32 = 32;
@@ -160,7 +162,8 @@ impl<C: Cluster> Round<'_, C> {
         }
         *delays = failed;
         trims.retain(|(tag, ..)| !delays.contains_key(tag));
-        let _gate = match self.cluster.sought_starts().filter(|_| !trims.is_empty()) {
+        let heeds_leases = !trims.is_empty() && self.catalog.format() >= LEASE_FORMAT;
+        let _gate = match self.cluster.sought_starts().filter(|_| heeds_leases) {
             Some(starts) => Some(starts.spare(self.shard, tags, &mut trims, Instant::now()).await),
             None => None,
         };

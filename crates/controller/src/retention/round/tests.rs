@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use futures::FutureExt;
 use tagline_log::{NodeId, Operation, Refusal};
-use tagline_metadata::Change;
 use tagline_metadata::protocol::{Reply, Request};
+use tagline_metadata::{Change, SoughtStarts};
 
 use super::*;
 
@@ -355,4 +355,46 @@ fn staged_batches_never_expire() {
     tags.insert(0, TagInfo { tag, ..tags[0].clone() });
     let trims = rounds(&tags, 1, |_| Some(Stamp::MAX)).remove(0);
     assert!(!trims.is_empty() && trims.iter().all(|it| it.0 != tag));
+}
+
+/// A sound shard whose node has consumers.
+struct SoughtShard(DamagedShard, SoughtStarts);
+
+impl Cluster for SoughtShard {
+    async fn call(&self, shard: ShardId, operation: Operation) -> Result<Answer, Failure> {
+        self.0.call(shard, operation).await
+    }
+
+    async fn survey(&self, tags: &[Tag]) -> Result<Vec<TagInfo>, Failure> {
+        self.0.survey(tags).await
+    }
+
+    async fn ask(&self, node: NodeId, request: &Request) -> Option<Reply> {
+        self.0.ask(node, request).await
+    }
+
+    fn sought_starts(&self) -> Option<&SoughtStarts> {
+        Some(&self.1)
+    }
+}
+
+#[test]
+fn expired_records_are_kept_for_a_lease_only_from_format_23_on() {
+    for (format, trimmed) in [(22, Stamp(50)), (23, Stamp::ZERO)] {
+        let (tags, mut catalog) = orders(Retention::DEFAULT);
+        catalog.apply(&Change::Format(format));
+        let shard = DamagedShard {
+            sound: Some(Stamp::MAX),
+            missing: Vec::new(),
+            trims: RefCell::default(),
+        };
+        let cluster = SoughtShard(shard, SoughtStarts::default());
+        let seeker = cluster.1.seeker();
+        seeker.begin(&[(SHARD, tags[0].tag)], Instant::now()).now_or_never().unwrap();
+        let expired = [(Retention::DEFAULT.ms.unwrap(), Stamp(50))].into();
+        let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
+        let (mut floors, mut usage, mut delays) = Default::default();
+        round.run(&tags, &mut floors, &mut usage, &mut delays).now_or_never().unwrap().unwrap();
+        assert_eq!(cluster.0.trims.take()[0], (tags[0].tag, trimmed, 50), "format {format}");
+    }
 }
