@@ -46,6 +46,10 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Impressions beyond the grace keep the smallest disk full](optional-impressions-keep-the-smallest-disk-full.md) *(open)*
 - [Explanations stop the charges of an old job](explanations-stop-the-charges.md) *(open)*
 - [A copy of a forgotten impression with a later `ts` is charged again](later-copy-of-a-forgotten-impression-is-charged-again.md) *(open)*
+- [After a longer `attribution`, a later copy of an impression is charged again](longer-attribution-charges-a-later-copy-again.md)
+- [After an upgrade from 0.6.0, impressions within the horizon are refused](upgrade-refuses-impressions-within-the-horizon.md)
+- [`no-bids` stops billing on the workers of 0.6.0](no-bids-stops-billing-on-the-last-release.md)
+- [Billing reads junk and times without a zone as UTC](times-without-a-zone-are-read-as-utc.md)
 - [The guide to existing topics never closes a window](existing-topics-never-close-a-window.md)
 - [Records in Protobuf cannot be sent again](protobuf-views-cannot-be-sent-again.md)
 
@@ -351,6 +355,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [One open transaction kept all edits of a shard from being confirmed](open-transaction-blocks-other-edits.md)
 - [Other records passed for a retry within one transaction](other-records-pass-for-a-retry-in-a-transaction.md)
 - [An outage makes a transaction's punctual rows late](outage-makes-a-transactions-punctual-rows-late.md) *(open)*
+- [After an outage, an open transaction gets covered refunds rejected](outage-with-an-open-transaction-gets-covered-refunds-rejected.md)
 - [A coordinator that woke from a pause fenced live producers](paused-coordinator-aborts-live-transactions.md)
 - [Securing a cluster locked its programs out of their transactional ids](securing-a-cluster-locks-out-its-transactional-ids.md)
 - [A shard that was down kept other transactions from timing out](shard-that-is-down-stops-other-timeouts.md)
@@ -430,6 +435,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A search by time on a job's output skipped records](time-search-skips-charges.md)
 - [A member of librdkafka never started after its coordinator had moved](librdkafka-member-never-starts-after-a-failover.md)
 - [A seek that raced a trim jumped to the end](seek-that-races-a-trim-jumps-to-the-end.md) *(open)*
+- [In a rolling upgrade, 0.6.0 could skip expired records that are still kept](kept-records-are-skipped-in-a-rolling-upgrade.md)
 
 ## Retention and compaction
 
