@@ -47,6 +47,17 @@ fn run_for(it: &mut Exchange, periods: i64) {
 }
 
 #[test]
+fn the_archive_is_emptied_of_impressions_that_were_never_charged() {
+    let mut it = with_defaults(1);
+    it.show("never clicked", START);
+    it.pass(DAY - 2 * MINUTE);
+    assert!(it.job.archive_bytes() > 0);
+    it.pass(8 * DAY);
+    it.pass(HOUR);
+    assert_eq!(it.job.archive_bytes(), 0);
+}
+
+#[test]
 fn either_event_may_come_a_day_after_the_other_and_a_resend_is_recognised_for_a_week() {
     let mut it = with_defaults(1);
     ["clicked late", "clicked too late"].iter().for_each(|id| it.show(id, START));
