@@ -181,6 +181,8 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 | [where-the-time-goes](where-the-time-goes.md) | Every process times each phase of a record's way. | The p50 is three commits and their beats. The p99 is the disk's slow spells, which a plain writer meets too. |
 | [time-before-the-tail-work](time-before-the-tail-work.md) | The main job was timed in turn with 0.6.0, phase by phase. | The first fixes for format 23 cost no time that three runs show. |
 | [ahead-of-the-disk](ahead-of-the-disk.md) | A leader applies and answers committed entries before its own sync. | Three replicas hide any one slow disk. |
+| [scouting](scouting.md) | A successor asks for its state before its events need it. | It now computes where it waited, and its core is the limit. |
+| [librdkafkas-spin](librdkafkas-spin.md) | A crowd of idempotent librdkafka producers is paced on a busy machine. | They spin while a partition waits for an answer. |
 | [a-shorter-beat](a-shorter-beat.md) | A leader halves its beat while rounds are full and commits are quick. | It takes about 2 ms off the median, for CPU. |
 | [reading-back](reading-back.md) | Nothing is read back into the page cache while the disk is slow. | The disk's slow spells should carry only the writes. |
 | [one-absence](one-absence.md) | One rule says how long any sick machine is avoided. | Three rules gave a slow machine its work back too soon. |

@@ -96,6 +96,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [What went wrong](window-is-written-twice-after-more-partitions.md)
 - [A window over another job's output never closed](window-over-a-jobs-output-never-closes.md)
+- [A quiet partition that has moved is still timed by its old shard](moved-partition-is-timed-by-its-old-shard.md) *(open)*
 
 ## SQL
 
@@ -459,6 +460,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A limit on a whole stream deleted records while the stream was far below it](stream-limit-deletes-far-below-it.md)
 - [A stream's size limit trimmed its small partitions first](stream-limit-trims-small-partitions-first.md)
 - [Tombstones expired after compaction was turned off](tombstones-go-after-compaction-is-turned-off.md)
+- [Spared records of a once compacted topic kept their room](spared-records-of-a-compacted-topic-keep-their-room.md)
 
 ## Clocks
 
@@ -521,6 +523,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A restarted node was sent the same entries again and again](restarted-node-is-sent-the-same-entries-again-and-again.md)
 - [A replica that kept falling behind never ended its backfill](backfill-loses-ground-at-each-snapshot.md)
 - [A commit waited for the leader's own disk](commit-waits-for-the-leaders-own-disk.md)
+- [`tagline wait` passed a node that clients could not reach, if it was also slow](wait-passes-a-node-that-clients-cannot-reach.md)
+- [A disk that had healed kept a node with slow links leading](healed-disk-keeps-a-distant-peer-leading.md)
 
 ## Damaged, lost and mistaken disks
 
