@@ -43,6 +43,11 @@ That gives twice the verdicts that we saw on real machines. The job has 48 tasks
 The changes were not counted apart. Moves fell by only a third, and rose for one seed. Most of those that are left take the tasks off the three worst machines once.
 Four can be sick at once, because a node counts only the peers with which it shares a shard.
 
+## On real machines
+
+[On hosts that withheld 11 to 13%](twelve-machines-raced.md), one run of each had 19 handovers and 142 moves against 136 and 577. On hosts that withheld 3 to 8%, three runs of each had 62 handovers against 68 in all, and **515 moves against 327**.
+Every verdict in those three was for CPU time. So the sign for badly starved machines, which came between the two races, probably spends what the rule saves. Its gain was not measured apart.
+
 ## What it costs
 
 - On busy hosts the worst machine keeps its work some seconds longer.
