@@ -18,8 +18,8 @@ pub struct Settings {
     #[serde(with = "FieldSince::<19>")]
     pub replicas: Option<u8>,
     /// Whether a task whose indexes are slow to load gets a standby, although its job has none.
-    /// That took a takeover of 28 million keys from 0.7 s to 23 ms. It is off because it takes more CPU, and charges of a
-    /// very busy task waited no less. Turn it on if takeovers take seconds and workers have cores to spare: see journal/staged-indexes.md.
+    /// That takes a takeover of 28 million keys from 0.8 s to 25 ms, for a quarter more CPU: see journal/standbys-by-default.md.
+    /// The controller turns it on when it founds a cluster. It is off in catalogs of earlier releases, unless it was asked for.
     #[serde(with = "FieldSince::<22>")]
     pub auto_standbys: bool,
 }
