@@ -80,4 +80,5 @@ A SQL join without an interval keeps no state on demand. It fetches nothing, but
 - We let a task with many lookups do nothing but enter its staged index. That only moves the wait, so filters replaced it.
 - We stopped scouting while events were deferred, so that they would not wait for further fetches. But an interval join's deferred events cannot announce their keys, and lived on what the scout fetched meanwhile. Its test went from 17 round trips to 252.
 - Every announcement also looked for the key's list in the archive's inbox, which doubled the chance of a needless fetch. Now only a key that has an entry does. That gain was not measured apart.
+- Nearby blocks were at first fetched after any second wait. The audit found that 40 clicks then made a successor read all of its 9 MB. Now that begins only once about fifty events wait, or a timer does.
 - A review found that scouting showed the watchdog no progress, so a slow `map` could have passed for a hang. It now does so for every 64 records.

@@ -2,7 +2,8 @@
 //!
 //! This is for the keys that the [scout](super::scout) cannot foresee. Where deferred events announce theirs, a turn
 //! goes on through more of them. Where they cannot, as with timers and with a process behind another, each round trip
-//! would bring one block. So a task that must wait again and again asks for ever more of the blocks nearby.
+//! would bring one block. So a task that must wait again and again, with much left to do, asks for ever more
+//! of the blocks nearby.
 
 use super::Task;
 use super::turn::TURN_FUEL;
@@ -11,6 +12,8 @@ use super::turn::TURN_FUEL;
 const MAX_PORTIONS: usize = 8192 / TURN_FUEL;
 /// That is a megabyte.
 const MAX_GUESSED_BLOCKS: usize = 256;
+/// With fewer steps deferred, of which an event has two or three, waiting costs less than guessing.
+const MANY_DEFERRED: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Waves {
@@ -65,6 +68,12 @@ impl Task {
         true
     }
 
+    /// Whether many more round trips may follow: many events are deferred, or a timer is, behind which any number may be due.
+    fn may_wait_long(&self) -> bool {
+        let deferred = &self.step.deferred;
+        deferred.len() >= MANY_DEFERRED || deferred.front().is_some_and(|it| it.origin.is_none())
+    }
+
     /// Ends a turn, which may have `resumed` events that were deferred.
     pub(super) fn end_wave(&mut self, resumed: bool) {
         if resumed && self.step.outbox.is_full() {
@@ -77,7 +86,7 @@ impl Task {
         let asked = self.changelog.fetch_counts().asked.saturating_sub(self.waves.asked_before);
         if asked > 0 {
             self.scout.note_unforeseen(asked);
-            if self.waves.stalls > 0 {
+            if self.waves.stalls > 0 && (self.waves.guessed_blocks > 0 || self.may_wait_long()) {
                 self.waves.guessed_blocks =
                     (2 * self.waves.guessed_blocks).clamp(4, MAX_GUESSED_BLOCKS);
             }
