@@ -180,6 +180,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 | [recompressing](recompressing.md) | A job's input that fits no columns is stored in zstd. | A third fewer bytes, for a quarter more CPU. |
 | [where-the-time-goes](where-the-time-goes.md) | Every process times each phase of a record's way. | The p50 is three commits and their beats. The p99 is the disk's slow spells, which a plain writer meets too. |
 | [time-before-the-tail-work](time-before-the-tail-work.md) | The main job was timed in turn with 0.6.0, phase by phase. | The first fixes for format 23 cost no time that three runs show. |
+| [time-after-the-tail-work](time-after-the-tail-work.md) | The same again, with stalled syncs and with librdkafka. | Those two gained. The main job's p99 did not, since its replicas share a disk. |
 | [ahead-of-the-disk](ahead-of-the-disk.md) | A leader applies and answers committed entries before its own sync. | Three replicas hide any one slow disk. |
 | [scouting](scouting.md) | A successor asks for its state before its events need it. | It now computes where it waited, and its core is the limit. |
 | [librdkafkas-spin](librdkafkas-spin.md) | A crowd of idempotent librdkafka producers is paced on a busy machine. | They spin while a partition waits for an answer. |

@@ -970,3 +970,20 @@ The goal is at most 1.5 times the CPU of Rust. The mean meets it, and two querie
 
 These are from a busy machine and a build without link-time optimization. In q9 and q17, SQL writes only a key's last row of each turn, and the Rust job writes all. [The journal](sql-speed.md) has the figures without that.
 SQL adds 15% to 19% to the CPU time of building the libraries in a clean release build. Its share of the final link has not been measured.
+
+## The main job in 0.6.0
+
+`bench/billing --seconds 110` runs on one machine, with an attribution of 60 s and a grace of 10 s. The three builds ran in turn, three times each, and all held the rate.
+`--tagline PROGRAM` chooses the build. The first working version has no grace, so it also needs `--grace none`.
+
+| build | each run | worst second's p99 | cores | host wait, s |
+| --- | --- | --- | --- | --- |
+| 0.6.0, at `b2af60c6` | 16.8 / 67, 17.3 / 79, 17.1 / 76 | 128, 155, 221 | 8.5, 8.9, 9.0 | 1, 5, 1 |
+| 0.5.0 | 18.9 / 123, 15.2 / 88, 15.7 / 84 | 297, 245, 195 | 9.8, 9.5, 9.4 | 2, 1, 2 |
+| the first working version, `c53db28` | 281 / 954, 283 / 901, 235 / 578 | 1,393, 1,262, 823 | 7.4, 8.0, 7.9 | 3, 19, 3 |
+| target | 12 / 30: **missed** | 100: **missed** | 7: **missed** | |
+
+By the medians, 0.6.0 has 0.87 of 0.5.0's p99 and 0.94 of its cores. Its p50 is 1.4 ms higher, which is within the range of 0.5.0's, and its workers take 2.5 GB of memory against 2.2.
+The p99 comes from spells in which this machine's disk is slow for any writer. [The journal](where-the-time-goes.md) has the time of each phase, and runs of 130 s.
+
+One run of 100 librdkafka producers at `9b13d858` had 68 / 164 on 7.3 cores. At `2c866353`, the join of `bench/takeover` fell up to 42 s behind over six kills.

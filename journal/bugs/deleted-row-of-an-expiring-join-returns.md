@@ -12,7 +12,12 @@
 
 **Tests.** `a_joined_row_that_has_expired_and_come_again_is_deleted_for_good` and the three after it in `sql/tests/sql/expiry.rs`, and the generated `a_row_that_is_deleted_after_it_has_come_again_leaves_no_earlier_version`.
 
-**Cost.** Each pair that expires is computed and shuffled once more. If several rows share a key of the result, all of them are forgotten when the shown one expires.
+**Cost.** Each pair that expires is computed and shuffled once more.
 
 **The first fix broke a last row.** A test of the fix found that it wrote the next row of such a key, even one that expired in the same instant. So an order that had `arrived` went back to `shipped` for good, with no input.
-Keeping the next row without writing it would leave the stream behind if that row came again. `expiry_writes_no_earlier_row_over_the_last_one_of_a_key` and the case `expiry-writes-an-earlier-row-over-the-last` show it.
+`expiry_writes_no_earlier_row_over_the_last_one_of_a_key` and the case `expiry-writes-an-earlier-row-over-the-last` show it.
+
+**The second fix was worse.** It forgot all rows of a key with the shown one. A further test found that a later retraction then deleted a key that had live rows, and that 300,000 rows under one key hung a thread.
+So a notice now only removes its own row, and writes nothing.
+
+**What is left.** If the shown row expires before the one behind it, the sink takes that one for written. A new row that equals it is then not written (`known_issue_a_row_that_equals_the_one_behind_an_expired_row_is_written`). The cure is to record that the stream has another row.

@@ -342,15 +342,6 @@ impl Newest {
             self.shown.set(key, newest.as_ref());
         }
     }
-
-    /// The stream keeps an expired key's last row. So the rows behind that go with it, from the `next` one on.
-    fn forget_key(&mut self, key: &SmolStr, mut next: Option<String>, now: Time) {
-        while let Some(row) = next {
-            self.expiry.admit(key, || row, -1, now);
-            next = self.hidden.apply(key, None, Changes::new());
-        }
-        self.shown.set(key, None);
-    }
 }
 
 impl Process for Newest {
@@ -375,10 +366,10 @@ impl Process for Newest {
         changes.retain(|it| self.expiry.admit(key, || it.row.clone(), it.weight.signum(), now));
         let may_be_forgotten = changes.len() < count;
         let newest = self.apply(key, changes);
-        if !is_notice {
-            self.shown.write((key.clone(), newest), may_be_forgotten, out);
-        } else if self.shown.rows.get(key).as_deref() != newest.as_ref() {
-            self.forget_key(key, newest, now);
+        match is_notice {
+            // The stream keeps a key's last row, although that has expired.
+            true => self.shown.set(key, newest.as_ref()),
+            false => self.shown.write((key.clone(), newest), may_be_forgotten, out),
         }
     }
 
