@@ -79,6 +79,7 @@ A SQL join without an interval keeps no state on demand. It fetches nothing, but
 - The first scout looked each key up at once, and spent a quarter of its time on misses of the processor's cache. A warming pass before it, and another before each batch, meant four announcements for each impression, and 1.75 times the usual CPU. Now the store batches the scout's lookups itself.
 - We let a task with many lookups do nothing but enter its staged index. That only moves the wait, so filters replaced it.
 - We stopped scouting while events were deferred, so that they would not wait for further fetches. But an interval join's deferred events cannot announce their keys, and lived on what the scout fetched meanwhile. Its test went from 17 round trips to 252.
+- Scouting whenever any event was deferred then let a changelog reach 7.4 MB in a test that allows 7, where it had reached 6.3. Now a task scouts meanwhile only if many events wait, or a timer does. That test is sensitive: three other seeds gave 5.6 to 6.8 MB before this change.
 - Every announcement also looked for the key's list in the archive's inbox, which doubled the chance of a needless fetch. Now only a key that has an entry does. That gain was not measured apart.
 - Nearby blocks were at first fetched after any second wait. The audit found that 40 clicks then made a successor read all of its 9 MB. Now that begins only once about fifty events wait, or a timer does.
 - A review found that scouting showed the watchdog no progress, so a slow `map` could have passed for a hang. It now does so for every 64 records.

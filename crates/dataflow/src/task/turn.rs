@@ -37,7 +37,10 @@ impl Task {
         // A turn that finds events deferred takes no others, so that a commit can follow it.
         let takes_input = !self.step.is_deferring();
         let earlier_items = self.step.outbox.items();
-        self.scout(unpacker);
+        // Deferred events wait for every fetch, so more fetches pay only if many round trips would follow anyway.
+        if takes_input || self.may_wait_long() {
+            self.scout(unpacker);
+        }
         self.start_wave();
         self.run_deferred();
         let is_closing = self.is_finishing_to_close();

@@ -69,7 +69,7 @@ impl Task {
     }
 
     /// Whether many more round trips may follow: many events are deferred, or a timer is, behind which any number may be due.
-    fn may_wait_long(&self) -> bool {
+    pub(super) fn may_wait_long(&self) -> bool {
         let deferred = &self.step.deferred;
         deferred.len() >= MANY_DEFERRED || deferred.front().is_some_and(|it| it.origin.is_none())
     }
