@@ -14,7 +14,30 @@ Both floors are stored, from format 23 on. At first only the lower one was, whic
 **Test.** `a_click_is_not_charged_again_to_a_copy_of_its_forgotten_impression_that_has_a_later_ts`.
 
 **Cost.** Charges take disk space for `attribution + skew` longer, which is a thousandth more by default. A partition's last charges stay until a later one has passed the horizon.
-A floor that `when-full=shorten` raised refuses old impressions for `attribution + skew` further than before.
 
-**What is left.** Such a copy can still be charged if its first charge was made by version 2, which remembered none, or was dropped under format 22 or a shorter attribution. It also can if `when-full=shorten` has dropped the charge and no later impression.
-To refuse it then would be to refuse all new impressions for ten minutes.
+## Under `when-full=shorten`
+
+At first, shortening dropped the charges of the margin too, and put the floor that refuses a margin above them. That refused sound impressions (ten of ten in the case `shorten-refuses-impressions-later-than-any-forgotten-charge`), and still let a copy through if no later impression had been dropped.
+Only a charge's id tells a copy from a new impression. So shortening now leaves the margin, as age does, and the floor that refuses is never above a charge. The margin goes only if the charges take more room than the impressions, by 256 KiB (`billing/src/room.rs`).
+That test goes by blocks, so a replay may decide otherwise. Only one instance commits, and either decision keeps the rules.
+
+The tests are the case, `under_shorten_a_later_copy_of_a_dropped_pair_is_not_charged_again` and its neighbours. The cost is that up to half of the state that fits can be charges, so impressions are held for less long.
+
+## After version 2
+
+Version 2 remembered no charges, but marked its impressions, and those are kept for a day. An impression that may copy one whose charge is not remembered now looks for that mark, in the archive too.
+The test is `nor_is_it_if_version_2_made_the_charge_and_the_impression_is_still_kept`. Only impressions within `attribution + skew` of the charges' floor pay for the lookup.
+
+## After a longer attribution
+
+The margin of that time is enough for the click, which had to fit the attribution of that time. `nor_is_it_if_the_attribution_is_lengthened_after_the_charge_was_forgotten` shows that it is not charged again.
+
+## What is left
+
+Take a charge with `ts` t that is gone, with its impression, while the floor is t. A pair with `ts` t + 1 comes. The stored state is the same whether its id is that of the charge or a new one.
+Rule 6 requires the new one to be charged, so no job can keep that rule and refuse the copy. To refuse both [was tried](upgrade-refuses-impressions-within-the-horizon.md), and loses every sound pair in that span in order to stop a producer that changes `ts`. That state arises in three ways.
+
+- Format 22 has forgotten the charge. Under steady traffic the floor leaves that span within `attribution + skew` of `upgrade finish`.
+- Version 2 made the charge, in the last `attribution + skew` before the job's upgrade, and its impression has been dropped since. This one could be avoided by reading all those impressions at the upgrade. That was not built, since at full size it reads 300 million of them before the first event.
+- Under `shorten`, the disks have not had room for the latest charges. To keep them would refuse producers for good, which `shorten` is chosen to prevent. To refuse that span would bill nothing for ten minutes, at each notice.
+  The test is `known_issue_a_later_copy_is_charged_again_once_not_even_the_latest_charges_have_fitted`.

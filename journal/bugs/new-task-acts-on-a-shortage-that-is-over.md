@@ -20,3 +20,7 @@ To wait for all tasks instead would let one dead worker keep the disks full. The
 **Cost.** The first state goes a commit and a sweep later than before. Each answer to a tick lists the holds of that shard's readers.
 
 **Limit.** A task that goes away in mid-shortage may find one notice that names it, and obeys that.
+
+**Why that stays.** The notice was true when it was logged, and the task drops what it would have dropped had it stayed, at the same place among its input. To spare it, the task would have to know whether disks are short *now*, and no protocol gives that.
+Whatever the last message is that tells it to drop, it can be paused between reading that and committing. A confirming notice only moves the gap behind the confirmation. A deadline on the commit would close it, but a task whose backlog takes longer than the deadline to reach the notice would then never make room.
+So the aim is the bound: one notice, logged while disks were short and the task was there, which rule 6 allows.

@@ -383,7 +383,7 @@ impl<V: Version> Process for Join<V> {
         let key = pack(id);
         match event {
             Either::Left(_) if ts <= self.latest_repeat() || self.held.is_archivable(&key) => {
-                self.prefetch_charge(&key, ts);
+                self.prefetch_novelty(&key, ts);
             }
             Either::Left(_) => {}
             Either::Right(_) => self.prefetch_click(&key, ts),
@@ -414,7 +414,7 @@ impl<V: Version> Process for Join<V> {
 
     fn on_shortage(&mut self, shortage: &mut Shortage) {
         if let Some(room) = &self.room {
-            room.give_up(shortage, &mut self.charges, [&mut self.held, &mut self.deadlines]);
+            room.give_up(shortage, &mut self.charges, &mut self.held, &mut self.deadlines);
         }
     }
 

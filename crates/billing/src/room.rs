@@ -4,9 +4,13 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use tagline_stream::{Shed, Shortage};
+use tagline_stream::{Data, Expiring, Once, Packed, Shed, Shortage};
 
 use crate::grace::Grace;
+use crate::join::ChargedBy;
+
+/// A changelog has this much slack, so to drop less would make no room.
+const LEAST_USEFUL_BYTES: u64 = 256 << 10;
 
 /// The order in which the join gives up its state.
 pub struct RoomPolicy {
@@ -28,11 +32,15 @@ impl RoomPolicy {
 
     /// Gives up the impressions and clicks that are older than was promised, and then such charges. Only if there are none, producers are refused and the user
     /// has chosen so, it drops the oldest of all the state. Either raises the floors, so nothing is charged twice.
+    ///
+    /// The latest charges stay, since only they tell a copy with a later `ts` from a new impression. They go only if they
+    /// are most of the state, because no room could be made otherwise.
     pub fn give_up(
         &self,
         shortage: &mut Shortage,
-        charges: &mut dyn Shed,
-        [impressions, clicks]: [&mut dyn Shed; 2],
+        charges: &mut Option<Once<Packed, ChargedBy>>,
+        impressions: &mut Expiring<Packed, impl Data>,
+        clicks: &mut dyn Shed,
     ) {
         let mut shed_events =
             |age| shortage.shed_beyond(age, impressions) | shortage.shed_beyond(age, clicks);
@@ -44,6 +52,10 @@ impl RoomPolicy {
             shed_events(self.promised) | shortage.shed_beyond(self.promised, charges);
         if !has_forgotten && shortage.is_full() && self.when_full == WhenFull::Shorten {
             shortage.shed_oldest(&mut [charges, impressions, clicks]);
+            let most_bytes = impressions.stored_bytes() + LEAST_USEFUL_BYTES;
+            if let Some(charges) = charges.as_mut().filter(|it| it.stored_bytes() > most_bytes) {
+                shortage.shed_margin(charges);
+            }
         }
     }
 }

@@ -126,6 +126,42 @@ fn nor_is_it_if_the_attribution_has_been_lengthened() {
     assert_ne!(it.settle(), ["charged"]);
 }
 
+/// The margin of that time was enough for the click, which had to fit the attribution of that time.
+#[test]
+fn nor_is_it_if_the_attribution_is_lengthened_after_the_charge_was_forgotten() {
+    for later_by in (0..=60).step_by(5) {
+        let mut it = Exchange::with_horizon("2m", 1);
+        it.job.set_log_time(START + 25 * SECOND);
+        for (id, ts) in [("i", START), ("other", START + 25 * SECOND)] {
+            it.show(id, ts);
+            it.click(id, START + 20 * SECOND);
+        }
+        assert_eq!(it.settle(), ["charged"; 2]);
+        (0..5).for_each(|_| it.pass(MINUTE));
+        it.job.upgrade_with(BILLING, &[("attribution", "1m")]).unwrap();
+        it.show("i", START + later_by * SECOND);
+        it.click("i", START + 20 * SECOND);
+        assert_ne!(it.settle(), ["charged"], "{later_by} s later");
+    }
+}
+
+#[test]
+fn nor_is_it_if_version_2_made_the_charge_and_the_impression_is_still_kept() {
+    for (minutes, later_by) in [(1, 1), (1, 25 * SECOND), (600, 1), (600, 25 * SECOND)] {
+        let mut it = Exchange::new(BILLING_2, 1);
+        it.show("i", START);
+        it.click("i", START);
+        it.job.run();
+        it.job.upgrade(BILLING).unwrap();
+        it.show("first event of version 3", START + 1);
+        assert_eq!(it.settle(), ["charged"]);
+        it.pass(minutes * MINUTE);
+        it.job.crash();
+        let outcomes = ["i", "new"].map(|id| it.pair(id, START + later_by));
+        assert_eq!(outcomes, ["duplicate", "charged"], "{later_by} ms, {minutes} minutes");
+    }
+}
+
 /// A charge of `START` has been forgotten, and an impression that is 15 s later has been dropped.
 fn with_a_forgotten_charge(format: u32, partitions: u32) -> Exchange {
     let params = [("attribution", "20s"), ("grace", "10s"), ("horizon", "2m")];

@@ -119,6 +119,62 @@ fn under_shorten_a_pair_that_is_dropped_while_young_is_not_charged_again() {
     }
 }
 
+/// Full disks have cost a charge of `START`, and then these impressions that were never clicked.
+fn after_shortening(unclicked: &[i64]) -> Exchange {
+    let mut exchange = exchange("shorten");
+    exchange.show("charged", START);
+    exchange.click("charged", START);
+    exchange.pass(4 * SECOND);
+    unclicked.iter().for_each(|&ts| exchange.show(&ts.to_string(), ts));
+    notify(&mut exchange, Full, 50);
+    exchange.job.crash();
+    assert_eq!(exchange.settle(), ["charged"]);
+    exchange
+}
+
+#[test]
+fn under_shorten_a_later_copy_of_a_dropped_pair_is_not_charged_again() {
+    for unclicked in [&[][..], &[START + 4 * SECOND]] {
+        for later_by in [0, 1, 5 * SECOND, 25 * SECOND] {
+            let outcome = after_shortening(unclicked).pair("charged", START + later_by);
+            assert_eq!(outcome, if later_by == 0 { "expired" } else { "duplicate" });
+        }
+    }
+}
+
+#[test]
+fn under_shorten_no_impression_is_refused_that_is_later_than_every_forgotten_charge() {
+    assert_eq!(after_shortening(&[START + 4 * SECOND]).pair("new", START + 1), "charged");
+}
+
+/// Fills the state with charges, all of one moment, and has full disks cost whatever they can.
+fn after_shortening_many_charges() -> Exchange {
+    let mut exchange = exchange("shorten");
+    for id in (0..5_000).map(|it| format!("{it:0400}")) {
+        exchange.show(&id, START);
+        exchange.click(&id, START);
+    }
+    assert_eq!(exchange.job.take_records("charges").len(), 5_000);
+    exchange.pass(SECOND);
+    notify(&mut exchange, Full, 50);
+    exchange
+}
+
+#[test]
+fn under_shorten_even_the_latest_charges_go_if_they_are_what_takes_the_room() {
+    let mut exchange = after_shortening_many_charges();
+    assert!(exchange.job.changelog_bytes() < 100_000, "{}", exchange.job.changelog_bytes());
+    assert_eq!(exchange.pair(&format!("{:0400}", 1), START), "expired");
+    assert_eq!(exchange.pair("new", START + 1), "charged");
+}
+
+#[test]
+#[should_panic(expected = "it was charged again")]
+fn known_issue_a_later_copy_is_charged_again_once_not_even_the_latest_charges_have_fitted() {
+    let outcome = after_shortening_many_charges().pair(&format!("{:0400}", 1), START + 1);
+    assert!(outcome != "charged", "it was charged again");
+}
+
 #[test]
 fn under_shorten_the_oldest_waiting_clicks_are_settled_although_no_watermark_has_passed_them() {
     let mut exchange = exchange("shorten");

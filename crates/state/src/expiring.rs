@@ -11,7 +11,7 @@ use std::rc::Rc;
 
 use super::block_store::{BlockStore, Entry};
 use super::keys::keys_of;
-use super::{Floor, Moment, Shed, ShedScope, View};
+use super::{Floor, Moment, Shed, ShedScope, Store, View};
 use crate::borrowed_key::Lookup;
 use crate::encoding::{Data, Time, put, recall};
 use crate::floor::Margin;
@@ -81,7 +81,7 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self
     }
 
-    /// Has the floor stay this far below the entries that are old enough, unless they are shed whatever their age.
+    /// Has the floor stay this far below the entries that are old enough, or are shed.
     pub(crate) fn with_margin(self, margin: Margin) -> Self {
         self.floor.as_ref().expect("it has a floor").borrow_mut().margin = Some(margin);
         self
@@ -180,6 +180,13 @@ impl<K: Data, V: Data> Expiring<K, V> {
     /// expiry is at or below the floor, may have been here before.
     pub fn floor(&self) -> Time {
         self.arena.borrow().cutoff().expiry - 1
+    }
+
+    /// About how much room its entries take, with those in its archive.
+    #[doc(hidden)]
+    pub fn stored_bytes(&self) -> u64 {
+        let arena = self.arena.borrow();
+        arena.live_bytes() + arena.archived_bytes()
     }
 
     /// Where the floor will be once the present entries are old enough. Only a capped entry expires above this.

@@ -26,7 +26,7 @@ pub type OfferKey = (Time, bool);
 /// Where the [upper floor](Floor::upper) is kept. No period ends then, so it never falls due.
 const UPPER_KEY: OfferKey = (Time::MAX, false);
 
-/// How far a floor stays below the offers that age has made due.
+/// How far a floor stays below the offers that it has taken.
 pub(crate) struct Margin {
     pub length: Time,
     /// There is no margin until this says so, since earlier formats know no upper floor.
@@ -157,7 +157,7 @@ impl Floor {
         let (born, watermark) = (self.arena.borrow().cutoff().born, self.watermark());
         let may_be_due = born > self.next_born || watermark > self.next_expiry;
         if may_be_due && !self.arena.borrow().is_cutoff_early() {
-            self.take_offers(born, watermark, false);
+            self.take_offers(born, watermark);
         }
     }
 
@@ -171,9 +171,8 @@ impl Floor {
         if scope == ShedScope::All { Time::MAX } else { self.watermark() }
     }
 
-    /// Takes the offers of entries that were born and expire before these times. If it `must_drop` those entries, a margin
-    /// lies above the offers and not below them.
-    fn take_offers(&mut self, born: Time, watermark: Time, must_drop: bool) {
+    /// Takes the offers of entries that were born and expire before these times.
+    fn take_offers(&mut self, born: Time, watermark: Time) {
         let margin = self.margin.as_ref().filter(|it| (it.is_allowed)()).map(|it| it.length);
         let mut taken = None;
         let (mut due, mut next_born, mut next_expiry) = (Vec::new(), Time::MAX, Time::MAX);
@@ -188,9 +187,8 @@ impl Floor {
             }
         });
         if let Some(offer) = taken {
-            let floor = offer.saturating_sub(margin.filter(|_| !must_drop).unwrap_or(0));
-            self.arena.borrow_mut().raise_floor(floor);
-            margin.inspect(|&it| self.raise_upper(floor.saturating_add(it)));
+            self.arena.borrow_mut().raise_floor(offer.saturating_sub(margin.unwrap_or(0)));
+            margin.inspect(|_| self.raise_upper(offer));
         }
         self.last_offer = None;
         due.iter().for_each(|key| _ = self.offers.remove(key));
@@ -216,6 +214,6 @@ impl Shed for Floor {
 
     fn shed_before(&mut self, birth: Time, scope: ShedScope) {
         self.arena.borrow_mut().shed_before(birth);
-        self.take_offers(birth, self.watermark_for(scope), scope == ShedScope::All);
+        self.take_offers(birth, self.watermark_for(scope));
     }
 }

@@ -89,6 +89,20 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
         self.times.raise_upper_floor(floor);
     }
 
+    /// See [`Expiring::stored_bytes`].
+    #[doc(hidden)]
+    pub fn stored_bytes(&self) -> u64 {
+        self.times.stored_bytes()
+    }
+
+    /// Forgets the events that only the margin keeps. Says whether the floor rose.
+    #[doc(hidden)]
+    pub fn give_up_margin(&mut self) -> bool {
+        let (floor, upper) = (self.floor(), self.upper_floor());
+        self.raise_floor(upper);
+        upper > floor
+    }
+
     /// Whether an event that [`Once::check_within`] has seen may still be within the horizon.
     #[doc(hidden)]
     pub fn is_within_horizon<Q>(&mut self, key: &Q, time: Time, tolerance: u64) -> bool

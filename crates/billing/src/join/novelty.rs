@@ -2,6 +2,9 @@
 //!
 //! A copy may have a slightly later `ts` than the impression that was charged, and match the same click. So a charge is
 //! kept until the floor that refuses impressions is a *margin* above it: any copy is then either recognised or refused.
+//! Where a charge has gone without that margin, or version 2 made it, its impression's mark counts while that is kept.
+
+use std::ops::RangeInclusive;
 
 use tagline_stream::{Novelty, Once, Packed, Time};
 
@@ -64,8 +67,35 @@ impl<V: Version> Join<V> {
         match (is_seen, is_too_old) {
             (true, _) => Novelty::Seen,
             (false, true) => Novelty::TooOld,
+            (false, false) if self.has_charged_original(key, ts) => Novelty::Seen,
             (false, false) => Novelty::New,
         }
+    }
+
+    /// Asks for the pages that [`Join::novelty`] needs.
+    #[cold]
+    pub(super) fn prefetch_novelty(&mut self, key: &Packed, ts: Time) {
+        self.prefetch_charge(key, ts);
+        if let Some(expiries) = self.unremembered_originals(ts) {
+            self.held.prefetch_archived(key, expiries);
+        }
+    }
+
+    /// The expiries of the impressions that one with this `ts` may be a copy of, and whose charges may not be remembered.
+    fn unremembered_originals(&self, ts: Time) -> Option<RangeInclusive<Time>> {
+        let (floor, tolerance) = (self.charges.as_ref()?.floor(), self.tolerance());
+        let first = ts.saturating_sub_unsigned(tolerance).max(0);
+        let last = ts.saturating_add_unsigned(tolerance).min(floor);
+        (first <= last).then(|| self.expiry(first)..=self.expiry(last))
+    }
+
+    /// Whether one of those is still kept, and is marked as charged.
+    fn has_charged_original(&mut self, key: &Packed, ts: Time) -> bool {
+        self.unremembered_originals(ts).is_some_and(|expiries| {
+            let indexed = self.held.get_held(key).filter(|it| expiries.contains(&it.1));
+            let archived = self.held.get_archived(key, expiries);
+            indexed.into_iter().chain(archived).any(|it| it.0.is_charged())
+        })
     }
 
     /// Rule 1: how far an impression may be from one that was charged, and still count as charged.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tagline_log::Fullness;
 use tagline_metadata::Need;
-use tagline_state::{Age, Shed, ShedScope, Time};
+use tagline_state::{Age, Data, Once, Shed, ShedScope, Time};
 
 use crate::watermark::millis;
 
@@ -50,6 +50,12 @@ impl Shortage {
     /// Aged timers fire instead. Says whether there were any.
     pub fn shed_oldest(&mut self, state: &mut [&mut dyn Shed]) -> bool {
         self.shed(state, ShedScope::All, (self.age.logged, self.age.logged), PARTS)
+    }
+
+    /// Drops the events that a store keeps only for its [margin](Once::with_margin), which the other methods leave.
+    #[doc(hidden)]
+    pub fn shed_margin<K: Data, N: Data + Default + PartialEq>(&mut self, state: &mut Once<K, N>) {
+        self.has_shed |= state.give_up_margin();
     }
 
     /// Nothing goes that was born at or after `limit`.
