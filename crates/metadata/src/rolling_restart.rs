@@ -100,6 +100,7 @@ fn unrest(status: &Status) -> Vec<String> {
     reasons.retain(|reason| !status.jobs.iter().any(|job| job.warnings.contains(reason)));
     reasons.retain(|reason| !reason.starts_with(crate::status::relays::SUBJECT));
     reasons.retain(|reason| !reason.starts_with(crate::status::drains::SUBJECT));
+    reasons.retain(|reason| !reason.starts_with(crate::status::racks::SUBJECT));
     // Restarts are the cure for this one.
     reasons.retain(|reason| !reason.starts_with(crate::status::certificates::SUBJECT));
     // A slow or distant node may avoid leading for good, and its replicas count as long as they keep up. But if

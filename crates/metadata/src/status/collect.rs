@@ -389,6 +389,8 @@ impl NodeReplies {
             |id| self.nodes.contains_key(&id),
             |worker| self.beats.contains_key(&worker.name),
         ));
+        let voters = shards.iter().map(|shard| (shard.id, &shard.replicas[..]));
+        warnings.extend(super::racks::warning(&self.catalog, voters));
         warnings.extend(self.relay_warning.clone());
         warnings.extend(self.certificate_warning());
         warnings

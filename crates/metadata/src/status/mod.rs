@@ -8,6 +8,7 @@ mod halts;
 mod inputs;
 mod losses;
 mod lost_moves;
+pub(crate) mod racks;
 pub(crate) mod relays;
 mod room;
 mod stalls;

@@ -147,8 +147,10 @@ impl Status {
         let tasks = self.tasks.iter().filter(|task| !task.is_running()).take(5);
         let tasks = tasks.map(|task| format!("{} is {}", task.name, task.phase));
         let is_about_input = |it: &String| self.jobs.iter().any(|job| job.warnings.contains(it));
+        let is_harmless =
+            |it: &String| is_about_relays(it) || it.starts_with("one rack holds most");
         let warnings =
-            self.warnings.iter().filter(|it| !is_about_input(it) && !is_about_relays(it)).cloned();
+            self.warnings.iter().filter(|it| !is_about_input(it) && !is_harmless(it)).cloned();
         down.chain(shards).chain(tasks).chain(warnings).collect()
     }
 
