@@ -12,7 +12,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests/harness"))
 import launcher
-from launcher import Hang, Up, free_ports, running
+from launcher import Hang, Up, forget_crash_notes, free_ports, running
 
 PASSWORD = "correct horse battery staple"
 

@@ -18,7 +18,7 @@ from typing import Any
 from confluent_kafka import Consumer, Producer, TopicPartition
 
 from .clients import settings
-from .cluster import LocalCluster, wait_for
+from .cluster import LocalCluster, forget_crash_notes, wait_for
 from .test_commands import PROGRAM
 
 PARTITIONS = 2
@@ -189,6 +189,7 @@ class Recover(unittest.TestCase):
     def test_at_a_terminal_only_yes_confirms_the_plan(self) -> None:
         gone, restarted, _ = self.up()
         self.kill(gone, restarted)
+        forget_crash_notes(self.folder(restarted))
         self.start(restarted)
         for answer in "y", "yes":
             ours, theirs = pty.openpty()

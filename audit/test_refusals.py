@@ -12,7 +12,7 @@ from confluent_kafka import KafkaException
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from .clients import settings
-from .cluster import Cluster, LocalCluster, free_ports, wait_for
+from .cluster import Cluster, LocalCluster, forget_crash_notes, free_ports, wait_for
 from .test_commands import PROGRAM
 from .wire import Connection, batch, record
 
@@ -64,6 +64,7 @@ class Refusals(unittest.TestCase):
         survivor = Cluster(PROGRAM, f"127.0.0.1:{cluster.port}")
         with cluster.dead("node-2", "node-3"), cluster.by_hand() as start:
             wait_for("one node to be up", lambda: [node["id"] for node in survivor.status()["nodes"] if node["up"]] == [1])
+            forget_crash_notes(cluster.folder / "node-2")
             start("node-2")
             wait_for("the remedy", lambda: any("tagline recover" in warning for warning in survivor.status()["warnings"]))
             survivor.insist("recover", "--lost", 3)

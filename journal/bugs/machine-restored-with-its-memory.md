@@ -35,4 +35,4 @@ Some tell their guests through a generation id. A node could watch that, where t
 The restored store also keeps its salt, so files of its two histories pass for sound if someone mixes them (`known_issue_a_machine_that_is_restored_with_its_memory_keeps_its_salt`).
 That part could be fixed: the manifest could record a checksum of each closed file's contents. It changes the format, and was not tried.
 
-**What to do instead.** Restore only a machine's disk, or kill the node's process before the restored machine has a network. A new process polls its peers like any other.
+**What to do instead.** Restore only a machine's disk, or reboot the restored machine before it has a network. It is not enough to kill the process, since its [crash notes](../crash-notes.md) were restored too.

@@ -9,11 +9,11 @@ and the shard has no leader until an operator runs `tagline node vouch`. `status
 B lost power at the moment of that backup, and A was destroyed. B and C have the same disks and get the same messages in both. In the first they must wait, since the record is on A,
 and an old disk must catch up before it votes (P6). So they wait in the second too. `without_the_rule_that_record_is_lost` in `returning.rs` shows the loss if they do not.
 
-Only something outside B's disk can tell the runs apart. A [clean stop](../clean-stops.md) leaves such a record with a peer, and needs no operator. A crash leaves none.
+Only something outside B's disk can tell the runs apart. A [clean stop](../clean-stops.md) leaves such a record with a peer, and needs no operator. A crash of the process alone leaves [a note in the machine's memory](../crash-notes.md), from format 23 on. A power cut leaves nothing.
 A group of five goes on beside one replica that is gone and one that restarts.
 
 **An operator can be wrong.** A vouch says that this is the second run. If it was the first, the record is lost, and no node can check that for the same reason.
 `--force-join` and `tagline shard skip --force` are alike: each is an order to go on without nodes that do not answer, and gives up what only those have.
 
-**Tests.** In `crates/sim/tests/simulator/majorities.rs`, `known_issue_a_group_of_three_stops_if_one_replica_is_gone_and_another_crashes` and
+**Tests.** In `crates/sim/tests/simulator/majorities.rs`, `known_issue_a_group_of_three_stops_if_one_replica_is_gone_and_another_loses_power` and
 `known_issue_vouching_for_a_disk_that_was_rolled_back_loses_records`. `vouching_for_a_current_disk_keeps_the_record_that_only_it_has` is their control.

@@ -38,6 +38,14 @@ def running(pid: int) -> bool:
     return False
 
 
+def forget_crash_notes(data_dir: Path) -> None:
+    """Does to a stopped node what a reboot of its machine would."""
+    for notes in Path(f"/dev/shm/tagline-{os.geteuid()}").glob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            if b"\0%s\0" % os.fsencode(data_dir.resolve()) in notes.read_bytes():
+                notes.unlink()
+
+
 class Up:
     """`tagline up` in a folder, with its output in a file beside that. Signals go only to it and to its children."""
 
@@ -152,6 +160,12 @@ class Nodes:
                 self.processes[name].wait(15)
             self.processes[name].kill()
             self.processes[name].wait()
+
+    def reboot(self, node: int) -> None:
+        """Kills a node, and starts it again without what its machine's memory held."""
+        self.stop(node, how=signal.SIGKILL)
+        forget_crash_notes(self.disk(node))
+        self.start(node)
 
     def is_alive(self, name: Any) -> bool:
         return self.processes[name].poll() is None

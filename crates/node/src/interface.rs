@@ -43,6 +43,9 @@ pub enum Output {
     /// Put this to the node's owner, and send the client a
     /// [`Reply::Owner`](tagline_log::protocol::Reply).
     Question(ConnectionId, RequestId, Bytes),
+    /// Before the next output, put this where it outlasts the process but not the machine, and no copy of the disk has it.
+    /// It is for the next [`Node::begin_process`](crate::Node::begin_process). If that fails, remove the earlier one.
+    CrashNotes(Vec<u8>),
     /// The disk can no longer be trusted. Stop the node; it will catch up when it is restarted.
     Failed(String),
 }

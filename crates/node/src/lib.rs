@@ -7,6 +7,7 @@
 mod backup;
 mod catch_up_throttle;
 mod context;
+mod crash_notes;
 mod deferred_answers;
 mod deferred_apply;
 mod forced_recovery;
@@ -99,6 +100,10 @@ pub struct Node {
     other_processes: u64,
     /// See [`NodeStatus::process`].
     process: u64,
+    /// As they were last saved, once the process has its id.
+    crash_notes: Option<crash_notes::CrashNotes>,
+    /// Processes that peers have named, and that the folder does not list yet.
+    unlisted_processes: Vec<ProcessId>,
     ends_questions: read_index::EndsQuestions,
     held_nudges: user_pushes::HeldNudges,
     /// Whether this process has found that it went back in time.
@@ -185,6 +190,8 @@ impl Node {
             other_processes: 0,
             // The other half is the salt, which no client may learn.
             process: seed >> 32,
+            crash_notes: None,
+            unlisted_processes: Vec::new(),
             ends_questions: Vec::new(),
             held_nudges: BTreeMap::new(),
             was_rewound: false,
@@ -194,13 +201,6 @@ impl Node {
         node.follow_topology();
         node.announce_saved_recoveries();
         Ok(node)
-    }
-
-    /// Gives the id by which peers will know this process, and returns what it knows of processes at first.
-    /// Call it once. It may block.
-    pub fn begin_process(&mut self, process: ProcessId) -> PeerProcesses {
-        let earlier = self.context.store.add_process(process);
-        PeerProcesses::new(self.context.me, process).after(earlier)
     }
 
     /// The newest topology that the node has.
@@ -411,8 +411,9 @@ impl Node {
         self.start_jobs();
     }
 
-    /// The disk is the slowest, so its work starts first.
+    /// Ends each part of a flush. The disk is the slowest, so its work starts first.
     fn start_jobs(&mut self) {
+        self.save_crash_notes();
         let cx = &mut self.context;
         let poll = match cx.sync_gathering.held_until(cx.time()) {
             Some(_) => Store::poll_read_job,
@@ -423,9 +424,13 @@ impl Node {
         }
     }
 
-    /// The next thing for the driver to do.
+    /// The next thing for the driver to do, after a flush or a part of one.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.context.outputs.pop_front()
+        let output = self.context.outputs.pop_front();
+        if output.is_none() {
+            self.list_other_processes();
+        }
+        output
     }
 
     /// True if there were any.

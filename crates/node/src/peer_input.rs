@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tagline_log::{NodeId, Route};
+use tagline_log::{NodeId, ProcessId, Route};
 
 use crate::Node;
 use crate::context::Peer;
@@ -85,11 +85,12 @@ impl Node {
         }
     }
 
-    /// Notes that some other process has run as this node, perhaps since this one started. Its
+    /// Notes that other processes have run as this node, perhaps since this one started. Its
     /// replicas then know as little of their own votes and acknowledgements as after a restart.
-    pub fn handle_other_process(&mut self) {
+    pub fn handle_other_processes(&mut self, processes: &[ProcessId]) {
         (self.first_unmade_shard, self.other_processes) = (None, self.other_processes + 1);
         self.replicas.values_mut().for_each(|replica| replica.poll_afresh(&mut self.context));
+        self.unlisted_processes.extend(processes);
     }
 
     /// Tells a peer that its bulk connection works, since nothing else may answer there.

@@ -26,6 +26,7 @@ use tokio::time::MissedTickBehavior;
 
 use crate::alarm::Alarm;
 use crate::client_budget::{self, Holding, subscription_bytes};
+use crate::crash_note_file::CrashNoteFile;
 use crate::events::{Diversion, DriverEvent, Presence, Question};
 use crate::helper_threads::{HelperThreads, LoadMeter, thread_cpu_time};
 use crate::io_threads::IoThreads;
@@ -49,6 +50,7 @@ const LOCAL: &str = "this process";
 /// The driver's ends of the channels to its [`Server`](crate::server::Server).
 pub(crate) struct Channels {
     pub identity: Identity,
+    pub data_dir: std::path::PathBuf,
     pub started: Instant,
     pub memory: tagline_log::NodeMemory,
     pub offers: watch::Receiver<Topology>,
@@ -71,6 +73,7 @@ pub(crate) struct Driver {
     done: mpsc::UnboundedReceiver<IoResult>,
     io: IoThreads,
     alarm: Alarm,
+    crash_notes: CrashNoteFile,
     helpers: Arc<HelperThreads>,
     load_meter: LoadMeter,
     peers: Peers,
@@ -127,12 +130,13 @@ impl Driver {
         let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
         let (done_in, done) = mpsc::unbounded_channel();
         let process = ProcessId(rand::random());
+        let (crash_notes, inherited) = CrashNoteFile::open(&wiring.identity, &wiring.data_dir);
         let callers = Arc::new(PeerVerifier {
             identity: wiring.identity.clone(),
             process,
             credentials: wiring.credentials.clone(),
             topology: wiring.topology.subscribe(),
-            processes: node.begin_process(process).into(),
+            processes: node.begin_process(process, &inherited).into(),
             dialler: Default::default(),
         });
         let port = Arc::new(PortListener {
@@ -163,6 +167,7 @@ impl Driver {
             done,
             io: IoThreads::start(&done_in, uses_io_uring)?,
             alarm: Alarm::new()?,
+            crash_notes,
             clients: FxHashMap::default(),
             last_connection: 0,
             written: Vec::new(),
@@ -273,8 +278,9 @@ impl Driver {
             DriverEvent::Envelopes((peer, process), ..)
                 if self.port.callers.processes.lock().is_replaced(peer, process) => {}
             DriverEvent::Envelopes((peer, _), route, envelopes) => {
-                if self.port.callers.processes.lock().take_news_of_self() {
-                    self.node.handle_other_process();
+                let others = self.port.callers.processes.lock().take_news_of_self();
+                if !others.is_empty() {
+                    self.node.handle_other_processes(&others);
                 }
                 self.link_monitor.note_frame(peer);
                 self.peers.heard(peer, route);
@@ -396,6 +402,10 @@ impl Driver {
                 }
                 Output::Respond(connection, response) => self.respond(connection, response),
                 Output::Question(connection, id, body) => self.ask_owner(connection, id, body),
+                Output::CrashNotes(notes) => self
+                    .crash_notes
+                    .write(&notes)
+                    .map_err(|error| format!("cannot empty its file in /dev/shm: {error}"))?,
                 Output::Failed(failure) => return Err(failure),
             }
         }

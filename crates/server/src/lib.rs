@@ -2,6 +2,7 @@
 
 mod alarm;
 mod client_budget;
+mod crash_note_file;
 mod driver;
 mod events;
 mod helper_threads;

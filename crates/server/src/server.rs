@@ -85,6 +85,7 @@ impl Server {
         let diversion = Arc::<OnceLock<_>>::default();
         let wiring = Channels {
             identity: identity.clone(),
+            data_dir: dir,
             started,
             memory,
             offers,

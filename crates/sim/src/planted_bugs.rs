@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tagline_log::protocol::{Delivery, Request, Response};
 use tagline_log::transaction::{HomeStep, SlotStep};
@@ -25,6 +26,8 @@ pub enum Bug {
     VolatileCache,
     /// A restarted node takes part at once, whatever its disk has forgotten.
     TrustsAnyDisk,
+    /// A node writes its crash notes only in its first half second.
+    LazyCrashNotes,
     /// A leader applies one entry more than has committed.
     AppliesUncommitted,
     /// Whichever process spoke last under a node's id is taken for that node.
@@ -115,6 +118,10 @@ impl BugInjector {
 
     pub fn trusts_any_disk(&self) -> bool {
         self.bug == Some(Bug::TrustsAnyDisk)
+    }
+
+    pub fn keeps_crash_notes(&self, running_time: Duration) -> bool {
+        self.bug != Some(Bug::LazyCrashNotes) || running_time < crate::ms(500)
     }
 
     pub fn applies_uncommitted(&self) -> bool {

@@ -1,4 +1,4 @@
-//! The ids of the processes that have run on this folder.
+//! The ids of the processes that have run on this folder, the latest last, and of those others that they have heard of.
 //!
 //! The list only spares its node a poll of its peers. So it has no checksum, since a damaged id is that of no process,
 //! and a failure to read or write it is no error.
@@ -17,26 +17,40 @@ impl Store {
     /// Adds `process` to the list as soon as the store [writes](Store::begin_writing), and returns those that came
     /// before it. This blocks.
     pub fn add_process(&mut self, process: ProcessId) -> Vec<ProcessId> {
-        let mut bytes = vec![0; MAX_PROCESSES * ID_BYTES];
-        let len = self.pages.disk.read(FileName::Processes, 0, &mut bytes).unwrap_or(0);
-        let ids = bytes[..len].as_chunks::<ID_BYTES>().0.iter();
-        let earlier = Vec::from_iter(ids.map(|id| ProcessId(u64::from_le_bytes(*id))));
-        let kept = &earlier[earlier.len().saturating_sub(MAX_PROCESSES - 1)..];
-        self.unsaved_processes = [kept, &[process]].concat();
+        let earlier = load(&*self.pages.disk);
+        self.unsaved_processes = [&earlier[..], &[process]].concat();
         if !self.is_read_only() {
             self.save_processes();
         }
         earlier
     }
 
+    /// Adds processes that have run as this node elsewhere, before the present one. This blocks.
+    pub fn add_other_processes(&mut self, others: &[ProcessId]) {
+        self.unsaved_processes = load(&*self.pages.disk);
+        let present = self.unsaved_processes.pop();
+        if present.is_some() {
+            self.unsaved_processes.extend(others.iter().copied().chain(present));
+            self.save_processes();
+        }
+    }
+
     pub(super) fn save_processes(&mut self) {
-        let processes = std::mem::take(&mut self.unsaved_processes);
+        let mut processes = std::mem::take(&mut self.unsaved_processes);
+        processes.drain(..processes.len().saturating_sub(MAX_PROCESSES));
         if !processes.is_empty()
             && let Err(error) = save(&*self.pages.disk, &processes)
         {
             tracing::warn!(%error, "the folder's list of processes could not be saved");
         }
     }
+}
+
+fn load(disk: &dyn Disk) -> Vec<ProcessId> {
+    let mut bytes = vec![0; MAX_PROCESSES * ID_BYTES];
+    let len = disk.read(FileName::Processes, 0, &mut bytes).unwrap_or(0);
+    let ids = bytes[..len].as_chunks::<ID_BYTES>().0.iter();
+    ids.map(|id| ProcessId(u64::from_le_bytes(*id))).collect()
 }
 
 fn save(disk: &dyn Disk, processes: &[ProcessId]) -> io::Result<()> {

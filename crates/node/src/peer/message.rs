@@ -226,6 +226,9 @@ pub(crate) struct RejoinReply {
     /// Whether the sender leads, and has had all of the shard's records, so that only damage explains a gap in them.
     #[serde(with = "tagline_log::FieldSince::<23>")]
     pub leads_with_all_copied: bool,
+    /// The asker's last few incarnations, each with the latest running time that the sender has heard from it.
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    pub earlier_incarnations: Vec<(Incarnation, u64)>,
 }
 
 /// Bounds all that a replica had voted for and acknowledged when it stopped.

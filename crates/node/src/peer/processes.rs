@@ -12,7 +12,7 @@
 //! All peers may have forgotten a replaced process, by restarting together. They still know its
 //! successor, and name it. Only a clock could tell a successor from a predecessor, so a node that
 //! hears of any other process with its own id polls its peers again, as it would after a restart.
-//! The exception is those that ran on its own directory, which lists them. This process has all that they
+//! The exception is those that its directory lists: they ran on it, or were named to one that did. This process has all that they
 //! stored, or else the poll at its start has made up for that. A peer may name one of them months later.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,7 +40,8 @@ pub struct PeerProcesses {
     process: ProcessId,
     /// The earlier processes of this directory, and the others that peers have found at this node's address.
     other_selves: BTreeSet<ProcessId>,
-    has_new_self: bool,
+    /// Those of them of which the node has yet to be told.
+    new_selves: Vec<ProcessId>,
     peers: BTreeMap<NodeId, ProcessHistory>,
     version: u64,
 }
@@ -64,8 +65,8 @@ pub struct AddressCheck {
 impl PeerProcesses {
     /// What a node knows when `process` starts.
     pub fn new(me: NodeId, process: ProcessId) -> Self {
-        let (other_selves, peers) = Default::default();
-        Self { me, process, other_selves, has_new_self: false, peers, version: 0 }
+        let (other_selves, new_selves, peers) = Default::default();
+        Self { me, process, other_selves, new_selves, peers, version: 0 }
     }
 
     /// The same, if these processes have run on its directory before.
@@ -73,10 +74,10 @@ impl PeerProcesses {
         Self { other_selves: earlier.into_iter().collect(), ..self }
     }
 
-    /// Whether peers have named yet another process of this node since the last call. If so, call
-    /// [`Node::handle_other_process`](crate::Node::handle_other_process) before the next envelope.
-    pub fn take_news_of_self(&mut self) -> bool {
-        std::mem::take(&mut self.has_new_self)
+    /// The further processes of this node that peers have named since the last call. If there are any, call
+    /// [`Node::handle_other_processes`](crate::Node::handle_other_processes) before the next envelope.
+    pub fn take_news_of_self(&mut self) -> Vec<ProcessId> {
+        std::mem::take(&mut self.new_selves)
     }
 
     /// Whether messages from `process` count as `peer`'s, without a further check of its address.
@@ -135,7 +136,7 @@ impl PeerProcesses {
     pub fn hear(&mut self, sightings: &[VerifiedProcess]) {
         for &VerifiedProcess { node, process, is_replaced } in sightings {
             if node == self.me && process != self.process && self.other_selves.insert(process) {
-                self.has_new_self = true;
+                self.new_selves.push(process);
                 if self.other_selves.len() > MAX_OWN_PROCESSES {
                     self.other_selves.pop_first();
                 }
@@ -194,7 +195,7 @@ mod tests {
         let mut processes = PeerProcesses::new(PEER, NEW);
         let heard = [NEW, OLD, OLD, ProcessId(3)].map(|process| {
             processes.hear(&[found(process)]);
-            processes.take_news_of_self()
+            !processes.take_news_of_self().is_empty()
         });
         assert_eq!(heard, [false, true, false, true]);
     }

@@ -55,7 +55,7 @@ fn flush_but_for(stuck: Option<IoClass>, trio: &mut Trio) -> Vec<Response> {
                 Output::Job(job) => trio.node(from).handle_done(job.run()),
                 Output::Send { to, envelope, .. } => trio.node(to).handle_envelope(from, envelope),
                 Output::Respond(_, response) => responses.push(response),
-                Output::Failed(_) | Output::Question(..) => unreachable!(),
+                Output::Failed(_) | Output::Question(..) | Output::CrashNotes(_) => unreachable!(),
             }
         }
     }

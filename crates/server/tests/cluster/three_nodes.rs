@@ -157,6 +157,7 @@ impl Trio {
                     }
                 }
                 Output::Respond(_, response) => self.responses.push(response),
+                Output::CrashNotes(_) => {}
                 Output::Failed(why) => panic!("{why}"),
                 Output::Question(..) => {}
             }

@@ -120,7 +120,7 @@ impl World {
         let believes_anyone = self.saboteur.believes_any_caller();
         let Process { id, peers, .. } = self.process(to)?;
         peers.hear(&sender.sightings);
-        let has_new_self = peers.take_news_of_self() && !believes_anyone;
+        let new_selves = peers.take_news_of_self();
         if !peers.believes(node, process) {
             if believes_anyone {
                 (*peers, found) = (PeerProcesses::new(node_on(to), *id), Some(process));
@@ -132,8 +132,8 @@ impl World {
         }
         let (is_believed, is_replaced) =
             (peers.believes(node, process), peers.is_replaced(node, process));
-        if has_new_self {
-            self.tell_node(to, Input::OtherProcess);
+        if !new_selves.is_empty() && !believes_anyone {
+            self.tell_node(to, Input::OtherProcesses(new_selves));
         }
         // These are the two answers on which a real process exits.
         if is_replaced || !is_believed && found.is_some() {

@@ -26,7 +26,7 @@ pub(super) const CONSOLE: ConnectionId = ConnectionId(0);
 /// How a node's process ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// Its connections close, and the operating system keeps its unsynced writes.
+    /// Its connections close, and the operating system keeps its unsynced writes and its crash notes.
     Kill,
     /// It falls silent, and its unsynced writes are kept, lost or torn.
     PowerCut,
@@ -37,6 +37,8 @@ const FAR_OFF_MS: i64 = 10_000;
 
 pub(super) struct Host {
     disk: MemoryDisk,
+    /// What its memory keeps from one process to the next.
+    crash_notes: Vec<u8>,
     /// The id of the disk that it last started on.
     disk_id: DiskId,
     /// The last that all its shards had enrolled, as of the end of its last process.
@@ -77,7 +79,7 @@ pub(super) enum Input {
     Done(Box<IoResult>),
     Envelope(NodeId, Box<Envelope>),
     PeerLost(NodeId),
-    OtherProcess,
+    OtherProcesses(Vec<ProcessId>),
     Strain,
     Request(ConnectionId, Request),
     Congestion(ConnectionId, bool),
@@ -90,6 +92,7 @@ impl Host {
             (MemoryDisk::new(seed), Duration::ZERO, Duration::ZERO);
         Self {
             disk,
+            crash_notes: Vec::new(),
             disk_id,
             settled_disk_id: disk_id,
             disk_delay,
@@ -152,7 +155,7 @@ impl World {
         host.disk_id = node.status().disk;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
         let (process, jumped) = (ProcessId(seed), Duration::ZERO);
-        let peers = node.begin_process(process);
+        let peers = node.begin_process(process, &host.crash_notes);
         host.process = Some(Process {
             id: process,
             peers,
@@ -210,9 +213,15 @@ impl World {
             Stop::PowerCut => {
                 self.saboteur.cut_power(id, &host.disk);
                 host.is_powered = false;
+                host.crash_notes.clear();
                 self.mark(id, "fault: power cut", "");
             }
         }
+    }
+
+    /// Restarts the machine of a stopped node in good order, so that it loses only its memory.
+    pub fn reboot(&mut self, id: NodeId) {
+        self.hosts.get_mut(&id).expect("the node exists").crash_notes.clear();
     }
 
     /// A running node.
@@ -409,7 +418,7 @@ impl World {
                 Input::Done(done) => node.handle_done(*done),
                 Input::Envelope(from, envelope) => node.handle_envelope(from, *envelope),
                 Input::PeerLost(peer) => node.handle_peer_lost(peer),
-                Input::OtherProcess => node.handle_other_process(),
+                Input::OtherProcesses(others) => node.handle_other_processes(&others),
                 Input::Strain => node.handle_strain(),
                 Input::Request(connection, request) => {
                     node.handle_request(connection, request).expect("sessions keep the protocol");
@@ -465,6 +474,10 @@ impl World {
                         );
                     }
                 }
+                Output::CrashNotes(notes) if self.saboteur.keeps_crash_notes(monotonic) => {
+                    self.hosts.get_mut(&id).expect("the node exists").crash_notes = notes
+                }
+                Output::CrashNotes(_) => {}
                 Output::Failed(why) => {
                     let is_given_up = why.contains("was given up");
                     self.hosts.get_mut(&id).expect("the node exists").is_given_up = is_given_up;

@@ -11,7 +11,13 @@ const WITNESS: NodeId = NODES[0];
 const STOPPED: NodeId = NODES[1];
 const THIRD: NodeId = NODES[2];
 
+/// Stops a node and reboots its machine, so that only its witness knows how it ended.
 pub fn stop_cleanly(stage: &mut Stage, node: NodeId) {
+    stop_process_cleanly(stage, node);
+    stage.reboot(node);
+}
+
+pub fn stop_process_cleanly(stage: &mut Stage, node: NodeId) {
     stage.step_down(node);
     stage.wait_for("another to lead", |it| it.leader(HOME).is_some_and(|leader| leader != node));
     stage.run_for(ms(200));
@@ -163,6 +169,7 @@ fn waits_after_a_change_to(voter_counts: &[usize]) {
     assert_eq!(stage.role(STOPPED), Role::Returning);
     assert_eq!(stage.replica(STOPPED, HOME).unwrap().waiting_for, []);
     stage.stop(STOPPED, Stop::Kill);
+    stage.reboot(STOPPED);
     for &count in voter_counts {
         stage.step_until(|it| it.replica(WITNESS, HOME).unwrap().voters.len() == count);
     }

@@ -11,6 +11,7 @@ mod clock_jumps;
 mod clocks;
 mod cold_copies;
 mod compaction;
+mod crash_notes;
 mod deferred_copies;
 mod degraded_nodes;
 mod design_counterexamples;

@@ -44,7 +44,7 @@ fn a_recovery_keeps_the_record_that_only_the_restarted_disk_has() {
 
 #[test]
 #[should_panic(expected = "the shard waits for an operator")]
-fn known_issue_a_group_of_three_stops_if_one_replica_is_gone_and_another_crashes() {
+fn known_issue_a_group_of_three_stops_if_one_replica_is_gone_and_another_loses_power() {
     let stage = lose_one_and_restart_another(|_, _| {});
     assert!(stage.leader(HOME).is_some(), "the shard waits for an operator");
 }

@@ -99,6 +99,29 @@ async fn a_wiped_founder_comes_back_into_the_cluster_that_exists() {
     assert!(cluster.cli().run(&["log", "last", "notes"]).unwrap().contains("kept"));
 }
 
+/// Does to a stopped node what a reboot of its machine would.
+fn forget_crash_notes(data_dir: &std::path::Path) {
+    let named = format!("\0{}\0", data_dir.canonicalize().unwrap().display());
+    let memory = format!("/dev/shm/tagline-{}", rustix::process::geteuid().as_raw());
+    let files = std::fs::read_dir(memory).unwrap().flatten().map(|it| it.path());
+    let mut own = files.filter(|path| {
+        std::fs::read(path).is_ok_and(|bytes| String::from_utf8_lossy(&bytes).contains(&named))
+    });
+    std::fs::remove_file(own.next().unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_crashes_beside_a_dead_peer_goes_on_by_itself() {
+    let mut cluster = cluster(3, &[]);
+    cluster.cli().run(&["wait"]).unwrap();
+    let [first, second, third] = [1, 2, 3].map(|id| log_node(&cluster, id));
+    kill(third).await;
+    for (node, note) in [(first, "one"), (second, "two")] {
+        cluster.spawn(&kill(node).await).unwrap();
+        cluster.cli().run(&["log", "append", "--tag", "notes", note]).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn status_names_the_command_that_frees_a_node_waiting_for_a_lost_peer() {
     let mut cluster = cluster(3, &[]);
@@ -106,6 +129,7 @@ async fn status_names_the_command_that_frees_a_node_waiting_for_a_lost_peer() {
     let (second, third) = (log_node(&cluster, 2), log_node(&cluster, 3));
     kill(third).await;
     let command = kill(second).await;
+    forget_crash_notes(&cluster.home().join("cluster/node-2"));
     cluster.spawn(&command).unwrap();
     let stuck = status_when(&admin, "status says what to do", |status| {
         status.warnings.iter().any(|it| it.contains("`tagline recover`"))

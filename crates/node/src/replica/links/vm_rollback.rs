@@ -24,6 +24,8 @@ use crate::replica::links::PeerLinks;
 const RISE_TICKS: u64 = 10;
 /// How many of a peer's lives are remembered. One snapshot may be restored again and again.
 const KEPT_LIVES: usize = 64;
+/// How many of them a returning peer is told of.
+const TOLD_LIVES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Counts(BTreeMap<NodeId, Count>);
@@ -37,7 +39,13 @@ struct Count {
     rose_at: Duration,
     pace: PeerPace,
     /// The highest that has come from each incarnation of the peer, with the last one heard at the back.
-    heard: VecDeque<(Incarnation, u64)>,
+    heard: VecDeque<(Incarnation, Heard)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    count: u64,
+    running_ms: Option<u64>,
 }
 
 impl Count {
@@ -48,12 +56,15 @@ impl Count {
             return true;
         }
         let known = self.heard.iter().rposition(|&(incarnation, _)| incarnation == letter.from);
-        let earlier = known.and_then(|at| self.heard.remove(at)).map_or(0, |(_, count)| count);
+        let earlier =
+            known.and_then(|at| self.heard.remove(at)).map(|(_, it)| it).unwrap_or_default();
         if self.heard.len() >= KEPT_LIVES {
             self.heard.pop_front();
         }
-        self.heard.push_back((letter.from, earlier.max(letter.count)));
-        earlier.saturating_sub(letter.count) <= 1
+        let (count, running_ms) =
+            (earlier.count.max(letter.count), earlier.running_ms.max(letter.running_ms));
+        self.heard.push_back((letter.from, Heard { count, running_ms }));
+        earlier.count.saturating_sub(letter.count) <= 1
     }
 }
 
@@ -67,7 +78,14 @@ impl PeerLinks {
             return;
         };
         let echo = heard.iter().rfind(|&&(incarnation, _)| Some(incarnation) == letter.to);
-        (letter.count, letter.echo) = (*own, echo.map_or(0, |&(_, count)| count));
+        (letter.count, letter.echo) = (*own, echo.map_or(0, |(_, it)| it.count));
+    }
+
+    /// For how long it has heard each of a peer's last incarnations run, except the present one.
+    pub(crate) fn earlier_incarnations_of(&self, peer: NodeId) -> Vec<(Incarnation, u64)> {
+        let heard = self.counts.0.get(&peer).into_iter().flat_map(|it| it.heard.iter().rev());
+        let earlier = heard.filter(|(it, _)| Some(*it) != self.incarnation_of(peer));
+        earlier.filter_map(|&(it, heard)| Some((it, heard.running_ms?))).take(TOLD_LIVES).collect()
     }
 
     /// Takes in a message's counts. False if the peer has sent much later ones, so that it is either

@@ -5,8 +5,8 @@
 //! good, and gives its last term and the end of its log to *one* peer, the witness. The witness
 //! keeps that record in memory, and shows it only to the next incarnation that it hears from.
 //!
-//! No incarnation can take part without the witness's answer, whether it relies on the record or on both
-//! peers. So the record is current for the incarnation that gets it, and nothing is assumed of the disk.
+//! No incarnation can take part without the witness's answer, whether it relies on the record, on its
+//! [crash note](super::crash_note) or on both peers. So the record is current for the incarnation that gets it, and nothing is assumed of the disk.
 //! That holds only while the group stays the same, so the record is void once the witness has stored
 //! an entry that replaces the group. Until then, neither a learner nor a joint group lets anything
 //! be decided without two of the three.
@@ -204,6 +204,10 @@ fn is_sound_in_steady_trio(me: NodeId, log: &ReplicatedLog, rejoin: &RejoinState
 impl CleanStop {
     pub fn is_stopping(&self) -> bool {
         self.stopping.is_some()
+    }
+
+    pub fn witness(&self) -> Option<NodeId> {
+        self.stopping.as_ref().map(|it| it.witness)
     }
 
     pub fn cancel(&mut self) {

@@ -2,6 +2,7 @@
 
 pub(crate) mod clean_stop;
 pub(crate) mod cold_start;
+pub(crate) mod crash_note;
 pub(crate) mod enrolment;
 pub(crate) mod forced_recovery;
 pub(crate) mod history_check;

@@ -6,7 +6,8 @@
 //! voted in, and backs no log, not even its own, that is behind the best one reported.
 //! Any other disk than the one that the shard knows is [enrolled](super::enrolment) first.
 //! After a [clean stop](super::clean_stop), the answer of its
-//! witness is enough, unless the disk knows that it has lost entries.
+//! witness is enough, unless the disk knows that it has lost entries. After a crash without a reboot, a
+//! [note](super::crash_note) can prove that it has forgotten nothing.
 //!
 //! Only a founder of a shard that was made while its process ran has nothing to forget.
 //!
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tagline_log::shard::Members;
 use tagline_log::{LogEnd, NodeId, Placement};
 
+use super::crash_note::CrashNote;
 use super::enrolment::DiskStanding;
 use crate::peer::message::RejoinReply;
 
@@ -36,6 +38,11 @@ pub(crate) struct RejoinState {
     poll: Poll,
     /// Whether the first poll is over.
     is_cleared: bool,
+    /// Whether it has left Raft again since.
+    has_withdrawn: bool,
+    pub(super) note: Option<CrashNote>,
+    /// A leader answers ahead of its own disk, so even a disk that is current may lack what was shown up to here.
+    pub shown: LogEnd,
     /// Whether the shard was made while this process ran, so that no earlier incarnation has done anything.
     pub is_first_incarnation: bool,
     pub disk: DiskStanding,
@@ -63,6 +70,9 @@ impl RejoinState {
             me,
             poll: Poll { is_open: true, ..Poll::default() },
             is_cleared: false,
+            has_withdrawn: false,
+            note: None,
+            shown: LogEnd::default(),
             is_first_incarnation: false,
             disk: DiskStanding::Joining,
             reported: LogEnd::default(),
@@ -74,6 +84,11 @@ impl RejoinState {
     /// Whether the replica may take part in Raft.
     pub fn is_cleared(&self) -> bool {
         self.is_cleared
+    }
+
+    /// Whether this incarnation may have voted or acknowledged.
+    pub fn has_taken_part(&self) -> bool {
+        self.is_cleared || self.has_withdrawn
     }
 
     /// A log that reaches this has every committed entry that this replica ever acknowledged.
@@ -129,6 +144,9 @@ impl RejoinState {
     }
 
     pub fn handle_report(&mut self, from: NodeId, round: u64, report: RejoinReply) {
+        if self.note.is_some_and(|note| note.is_outlived(&report)) {
+            self.void_note();
+        }
         if self.poll.is_open && round == self.poll.round {
             self.poll.reports.insert(from, report);
         }
@@ -194,7 +212,11 @@ impl RejoinState {
             let lacks_no_voter = self.may_do_without_newcomers(members, placement)
                 && self.has_heard_all_voters(own, voters.iter().chain(upcoming), placement);
             if !lacks_no_voter && !self.has_enough(members, placement, heard_leader) {
-                return self.conclude_by_witness(term);
+                let is_due = !self.is_cleared && self.poll.age_ticks >= LEADER_TICKS;
+                return match self.proof(self.me, own, (members, upcoming), placement) {
+                    Some(note) if is_due => Some(self.conclude_by_note(term.max(note.term))),
+                    _ => self.conclude_by_witness(term),
+                };
             }
             // A leader that has not answered may still be counting an earlier incarnation's
             // acknowledgement towards an entry that none of the others had. So end its term.
@@ -223,6 +245,15 @@ impl RejoinState {
         })
     }
 
+    /// Clears a replica whose disk is current, and that has voted in no term after `term`.
+    fn conclude_by_note(&mut self, term: u64) -> u64 {
+        tracing::info!("its disk has all that its last process synced, so a majority is enough");
+        self.shown = self.poll.reports.values().map(|report| report.end).max().unwrap_or_default();
+        self.poll = Poll { round: self.poll.round, ..Poll::default() };
+        (self.is_cleared, self.abstain_through) = (true, term);
+        term
+    }
+
     /// Clears the replica if a peer knows how its last incarnation ended. Later polls need everyone: only
     /// they can show that an end which nobody reaches was never committed.
     fn conclude_by_witness(&mut self, reported_term: u64) -> Option<u64> {
@@ -230,6 +261,10 @@ impl RejoinState {
         let stop = reports.clone().find_map(|report| report.stop);
         // A folder that has lost entries must hear whether the silent peer's has too.
         let stop = stop.filter(|_| !self.is_cleared && self.lost.is_none())?;
+        // A recovery has let a later incarnation in without the witness.
+        if self.note.is_some_and(|note| note.end > stop.end) {
+            return None;
+        }
         tracing::info!("a peer witnessed its clean stop, so the other is not waited for");
         self.reported = reports.map(|report| report.end).fold(stop.end, LogEnd::max);
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
@@ -250,6 +285,7 @@ impl RejoinState {
 
     /// Takes the replica out of Raft for the rest of this incarnation.
     pub fn withdraw(&mut self) {
+        self.has_withdrawn |= self.is_cleared;
         (self.is_cleared, self.poll.is_open) = (false, false);
     }
 
@@ -352,6 +388,7 @@ mod tests {
             disk: DiskId::drawn(node.0.into()),
             disks,
             leads_with_all_copied: false,
+            earlier_incarnations: Vec::new(),
         }
     }
 

@@ -146,6 +146,10 @@ impl Replica {
                 leads_with_all_copied: is_leader
                     && !self.log.has_deferred_copy()
                     && cx.topology.format() >= 23,
+                earlier_incarnations: match cx.topology.format() >= 23 {
+                    true => self.links.earlier_incarnations_of(to),
+                    false => Vec::new(),
+                },
             };
             self.links.send(to, Message::Report { round, report: report.into() }, cx);
         }
@@ -176,6 +180,7 @@ impl Replica {
     /// Leaves Raft and returns in a new incarnation, since another process may have acted in its name.
     pub fn poll_afresh(&mut self, cx: &mut Context) {
         self.rejoin.is_first_incarnation = false;
+        self.rejoin.void_note();
         // A recovery may have left it no peer that could answer, and the lost nodes name its old processes.
         let is_lone_survivor = self.recovery.is_first(self.links.incarnation())
             && self.log.state.members.voters == [cx.me];
