@@ -40,7 +40,8 @@ And two nodes that `tagline recover` has given up would then form a majority whe
 
 ## What the tests showed
 
-A generated test crashes, stops, isolates and rolls back nodes, and moves one between two machines. The planted bug `lazy-crash-notes` stops updating the notes, and makes it lose records.
+A generated test crashes, stops, isolates and rolls back nodes, and moves one between two machines. In its 60 seeds, 281 replicas returned by their notes, and nothing was lost.
+It is a weak test, though. With the planted bug `lazy-crash-notes`, which stops updating the notes, seed 455 was the first to lose a record. So each rule has a scripted test, and so has that bug.
 
 The first version wrote no note until the folder listed the new process, so a crash just after a start lost the proof. The note now also names the process that the folder listed before.
 

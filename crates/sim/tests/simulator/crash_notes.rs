@@ -3,8 +3,8 @@
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use tagline_log::{NodeId, Role};
-use tagline_sim::{Bug, Coverage, Promise, Shape, Stop, World, ms};
+use tagline_log::{NodeId, ReadSpec, Role};
+use tagline_sim::{Bug, Coverage, Shape, Stop, World, ms};
 use tagline_store::{DiskSnapshot, MemoryDisk};
 
 use crate::clean_stops::stop_process_cleanly;
@@ -189,9 +189,9 @@ fn processes_that_peers_have_named_are_no_news_after_a_crash() {
 }
 
 /// Any node may crash, stop or be cut off. One of them also changes machines, and gets any disk that it has had.
-fn run(replicas: u32, seed: u64, bug: Option<Bug>) -> (Coverage, bool) {
+fn run(replicas: u32, seed: u64) -> Coverage {
     let shape = Shape { nodes: replicas, shards: 1, replicas };
-    let mut stage = Stage::around(World::with_bug(shape, seed, bug));
+    let mut stage = Stage::around(World::new(shape, seed));
     stage.wait_for("a leader", |it| it.operator.is_content(it));
     let (mut rng, mut copies) = (SmallRng::seed_from_u64(seed), Vec::new());
     let mut has_moved = false;
@@ -229,9 +229,8 @@ fn run(replicas: u32, seed: u64, bug: Option<Bug>) -> (Coverage, bool) {
         stage.kill(producer);
     }
     let coverage = stage.coverage().clone();
-    let breaches = stage.breaches();
-    assert!(bug.is_some() || breaches.is_empty(), "{replicas} replicas, seed {seed}: {breaches:?}");
-    (coverage, breaches.iter().any(|it| it.promise == Promise::Durability))
+    stage.finish();
+    coverage
 }
 
 #[test]
@@ -240,16 +239,25 @@ fn no_order_of_crashes_rollbacks_and_changes_of_machine_loses_a_record() {
     let mut coverage = Coverage::default();
     for seed in 0..seeds {
         println!("seed {seed}");
-        coverage.merge(&run(if seed % 3 == 2 { 5 } else { 3 }, seed, None).0);
+        coverage.merge(&run(if seed % 3 == 2 { 5 } else { 3 }, seed));
     }
     println!("{} replicas returned by their notes", coverage.count(PROVED));
     assert!(coverage.count(PROVED) > 0, "{coverage}");
 }
 
 #[test]
-fn such_runs_lose_records_if_notes_are_not_kept_up_to_date() {
-    // An assertion of Raft's may end a run first.
-    let loses = |seed| std::panic::catch_unwind(|| run(3, seed, Some(Bug::LazyCrashNotes)).1);
-    let first = (0..1000).find(|&seed| loses(seed).unwrap_or(false));
-    println!("seed {} loses a record", first.expect("the bug went unnoticed"));
+fn a_record_is_lost_if_notes_are_not_kept_up_to_date() {
+    let shape = Shape { nodes: 3, shards: 1, replicas: 3 };
+    let mut stage = Stage::new(shape, Some(Bug::LazyCrashNotes));
+    let writer = stage.writer(HOME);
+    stage.wait_for("its last note", |it| it.now() > ms(550));
+    let copy = stage.disk(CRASHED).snapshot();
+    stage.isolate(LAGGARD);
+    let saved = stage.save(writer, ORDERS);
+    stage.stop(LEADER, Stop::PowerCut);
+    stage.heal();
+    crash(&mut stage, CRASHED, |disk| disk.restore(&copy));
+    let read = stage.read(ReadSpec::new([ORDERS]));
+    stage.run_for(ms(5000));
+    assert!(stage.leader(HOME).is_some() && !stage.seen(read).contains(&saved));
 }
