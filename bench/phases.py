@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints where a running cluster's time goes, from the /metrics/timing of its nodes and workers on any machines.
 
-    bench/phases.py --seconds 60 node0:9092 node1:9092 node2:9092 worker0:9100 worker1:9100
+    bench/phases.py --seconds 60 log-1:9092 log-2:9092 log-3:9092 worker-1:9100 worker-2:9100
 
 `bench/billing --phases` runs it for its own cluster, and adds what the load saw. docs/monitoring.md explains the phases.
 """

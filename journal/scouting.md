@@ -1,7 +1,7 @@
 # A successor asks for its state before its events need it
 
 **Decision.** A task that has had to fetch state decodes its queued input an extra time, only to announce the keys (`dataflow/src/task/scout.rs`). It takes a slice once that slice's blocks have come.
-Large tasks also get [a standby](standbys-by-default.md#the-third-race) by default. A successor now mostly computes, where it used to wait. **It still misses the goal of catching up in 3 s**, because [its core is full](#what-stands-in-the-way).
+Large tasks also get [a standby](standbys-by-default.md#the-third-race) by default. A successor now mostly computes, where it used to wait. On a machine of its own it [meets the goal](#in-turn-with-060) of catching up in 3 s. On a shared one it does not, because [its core is full](#what-stands-in-the-way).
 
 ## The problem
 
@@ -65,6 +65,18 @@ The first of each four had its data on disk, and the others in memory. Rates are
 
 The filters of staged indexes (`state/src/block_store/staged.rs`) let a successor work at once, and enter its index when it has time. That doubled its rate in the first 4 s, but did not shorten the longest wait, since it never had time.
 The shorter distance ran beside the second warming, and was not tried with a long round trip, so it was not kept. It is the first thing to race next.
+
+## In turn with 0.6.0
+
+`bench/takeover --rate 750000 --partitions 1 --kills 2 --apart 10`, alone on the machine, with `de594fdf` and its default standby. Every answer was right.
+
+| build | wait after each kill, ms | caught up | p50 before, ms | cores | the host's wait, s |
+| --- | --- | --- | --- | --- | --- |
+| `de594fdf` | 138 and 180, 173 and 200, 123 and 157 | within 1 s, and once 2 s | 14.1, 11.1, 11.2 | 0.91, 0.96, 0.93 | 104, 0.3, 0.3 |
+| 0.6.0 | the longest: 14,501, 12,875, 14,253 | not after 9 s | 13.4 to 13.6 | 0.69 to 0.73 | not kept |
+
+Before tasks fetched ahead, `148d7b65` ran `bench/billing --seconds 118 --attribution 120s` without standbys, with a worker killed at seconds 90, 100 and 110.
+The waits were 698, 486 and 411 ms with 400 tasks, and 1,156, 1,340 and 1,415 with four joins, which then needed 7 s or more to catch up.
 
 ## What stands in the way
 

@@ -56,7 +56,7 @@ In each second, the three log threads worked for 1.8 s, and waited 0.89 s for a 
 | Half the p99 | **missed** | The disk's spells, which an outsider meets too. Reading back now mostly stops in them, and that did not end them. |
 | With stalls, a p99 within 1.5 times that without | met, with 97 against 163, or against 67 in the best run | The spells blur this. [Shorter runs](ahead-of-the-disk.md) had 46 against 45. |
 | Half of librdkafka's p50 and p99 | the p99 is met, with 95 against 192, and the p50 is **missed** | [The producers spin](librdkafkas-spin.md) on 15 cores of the same machine. |
-| A takeover that has caught up in 3 s | **missed** | [The successor's core is full](scouting.md#what-stands-in-the-way). |
+| A takeover that has caught up in 3 s | met | [It waited 200 ms at most](scouting.md#in-turn-with-060). |
 | On twelve machines, a p50 under 30 and every minute under 150 | **missed** | [Half of the p50 is three commits](twelve-machines-raced.md) through slow tunnels. |
 
 **One doubt remains.** The shorter beat doubles the log's writes, from about 1,550 a second to 2,950, and both of the very slow spells fell in runs that had it. Three runs cannot tell whether it caused them. Race it against a beat of 2 ms before trusting it on a shared disk.
