@@ -1,7 +1,8 @@
 //! Workers that stop in the middle of their work, are replaced, and carry on as if they were not.
 //!
 //! A paused worker might learn that it was replaced before it sends anything more. So what it sends
-//! in its last moments is held in the network, and arrives for certain when it wakes.
+//! in its last moments is held in the network, and arrives for certain when it wakes. What it sent
+//! to a leader that is then killed is lost, so such a worker wakes deaf, and retries at the next one.
 
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -16,6 +17,8 @@ use crate::cluster::{Process, Role, Status, Task};
 
 /// Long enough to have markers on their way, and too short to be taken for dead.
 const LAST_MOMENTS: Duration = Duration::from_millis(150);
+/// Long enough to send those markers again to each other replica.
+const DEAF_TIME: Duration = Duration::from_secs(1);
 
 impl FaultInjector<'_> {
     pub fn haunt(&mut self, kind: Zombie) -> Result<()> {
@@ -55,9 +58,14 @@ impl FaultInjector<'_> {
         }
 
         sleep(wake_at.saturating_duration_since(Instant::now()));
+        let deafness =
+            (kind == Zombie::AcrossElection).then(|| self.cut(&[first], Direction::Inward));
         for (members, cut) in zombies {
             drop(cut);
             stage.signal(&members, Process::resume)?;
+        }
+        if let Some(_until_dropped) = deafness {
+            sleep(DEAF_TIME);
         }
         stage.revive(&killed, &[])
     }
