@@ -33,7 +33,8 @@ pub struct StartArgs {
     /// Tasks in all [default: as it had, or one for each partition and a few after each shuffle]
     #[arg(long, value_name = "N")]
     tasks: Option<u32>,
-    /// Workers that follow each task's state, ready to take over [default: as it had, or 0]
+    /// Workers that follow each task's state, ready to take over
+    /// [default: as it had, or only those that large state gets by itself]
     #[arg(long, value_name = "N")]
     standbys: Option<u32>,
     /// A parameter of the job, such as lateness=5s. May be repeated
