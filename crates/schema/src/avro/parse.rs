@@ -121,9 +121,10 @@ impl Parser {
         Ok(self.add(ty))
     }
 
-    fn mention(&mut self, name: &str, namespace: &str) -> Result<TypeId> {
-        let name = self.full_name(name, namespace)?;
-        if let Some(&ty) = self.defined.get(&name) {
+    /// As in Java, a short name that its namespace lacks so far means the type that has no namespace.
+    fn mention(&mut self, written: &str, namespace: &str) -> Result<TypeId> {
+        let name = self.full_name(written, namespace)?;
+        if let Some(&ty) = self.defined.get(&name).or_else(|| self.defined.get(written)) {
             return Ok(ty);
         }
         // To all checks that come before its definition, it looks like some record.
@@ -225,8 +226,8 @@ impl Parser {
         }
     }
 
-    /// Puts each definition in the place of its early mentions. Failing that, a name means an alias, or else a type
-    /// that has no namespace.
+    /// Puts each definition in the place of its early mentions. Failing that, a name means a type that has no
+    /// namespace, or else an alias.
     fn finish(self) -> Result<Avro> {
         let Self { mut avro, defined, early_mentions, .. } = self;
         let (mut places, mut aliased) =
@@ -237,7 +238,7 @@ impl Parser {
         }
         for (stand_in, name) in early_mentions {
             let plain = || defined.get(name.rsplit_once('.')?.1);
-            let found = defined.get(&name).or(aliased.get(&name)).or_else(plain);
+            let found = defined.get(&name).or_else(plain).or(aliased.get(&name));
             let undefined = || SchemaError(format!("the type {} is not defined", quoted(&name)));
             places[stand_in as usize] = *found.ok_or_else(undefined)?;
         }
