@@ -4,6 +4,8 @@ Importing this module moves the case into a private network namespace. That node
 """
 import os
 import shutil
+import socket
+import ssl
 import subprocess
 import sys
 from typing import Any
@@ -15,6 +17,7 @@ if "PARTITIONED_NODE" not in os.environ:
     os.execvpe("unshare", ["unshare", "-rn", sys.executable, "-B", *sys.argv], os.environ | {"PARTITIONED_NODE": "1"})
 
 from harness import TAGLINE, Site, eventually
+from secured import PASSWORD
 
 LONER = 3
 MAIN_IP, LONER_IP, BYSTANDER_IP = "10.77.0.1", "10.77.0.3", "10.77.0.9"
@@ -64,3 +67,15 @@ class Partitioned(Site):
         line = [*self.enter, "timeout", str(seconds), TAGLINE, *map(str, args), "--cluster", self.address(LONER)]
         done = subprocess.run(line, env=self.env | env, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
         return done.returncode == 0, done.stdout
+
+
+class SecuredPartitioned(Partitioned):
+    def __init__(self) -> None:
+        super().__init__(shards=3)
+        subprocess.run([TAGLINE, "certs", "--dir", self.folder / "pki", f"localhost,{MAIN_IP},{LONER_IP}"], check=True, capture_output=True)
+        self.context = ssl.create_default_context(cafile=self.folder / "pki/ca.pem")
+        for env in (self.env, os.environ):
+            env.update(TAGLINE_TLS=str(self.folder / "pki/localhost"), TAGLINE_NEW_PASSWORD=PASSWORD)
+
+    def connect(self, node: int, seconds: float) -> Any:
+        return self.context.wrap_socket(socket.create_connection((LONER_IP, self.port + node), seconds, (BYSTANDER_IP, 0)), server_hostname=LONER_IP)

@@ -35,14 +35,22 @@ impl Principal {
         Caller(self.login.as_ref().map(|it| it.account().clone()))
     }
 
-    /// Brings their catalog up to date. Until then, what it lacks may exist all the same.
+    /// Brings their catalog up to date. Until then, what it lacks may exist all the same, and
+    /// what it allows them may have been revoked.
     pub(crate) async fn confirm_catalog(&mut self, console: &Console) -> Result<(), Problem> {
         let (client, logged) = (console.host.admin.client(), &console.host.logged_catalog);
         self.catalog = crate::lookup::confirm_catalog(client, logged).await?;
-        Ok(())
+        let is_changed = |it: &Login| {
+            self.catalog.accounts.get(&it.account().name).map(Arc::as_ref) != Some(it.account())
+        };
+        match self.login.as_ref().is_some_and(is_changed) {
+            true => Err(Problem(StatusCode::FORBIDDEN, "your account has just changed".into())),
+            false => Ok(()),
+        }
     }
 
-    /// The tag of a partition that they may read.
+    /// The tag of a partition that they may read. The node reads it as a member, so nobody else
+    /// checks their rights, and its catalog may be from before a cut.
     pub(crate) async fn partition(
         &mut self,
         console: &Console,
@@ -50,7 +58,7 @@ impl Principal {
         partition: u32,
     ) -> Result<Tag, Problem> {
         let known = self.catalog.stream(stream).and_then(|it| it.tag(partition));
-        if known.is_none() && self.may_read(stream) {
+        if (known.is_none() || self.login.is_some()) && self.may_read(stream) {
             self.confirm_catalog(console).await?;
         }
         let unknown =

@@ -215,7 +215,7 @@ pub(crate) async fn confirm_catalog(
     logged: &watch::Receiver<(Stamp, Catalog)>,
 ) -> Result<Catalog, Problem> {
     let confirmed = ConfirmedCatalog::read(client, logged).await.map_err(|error| {
-        let reason = format!("this node cannot tell whether that exists: {error}");
+        let reason = format!("this node cannot confirm its catalog: {error}");
         Problem(StatusCode::SERVICE_UNAVAILABLE, reason)
     })?;
     Ok(confirmed.clone())
