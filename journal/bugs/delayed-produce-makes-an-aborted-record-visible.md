@@ -14,6 +14,6 @@ Sarama and librdkafka are believed on the newest connection through which they h
 
 **Options that fail.** To close every client's connection after an abort would be simpler. But librdkafka doubles its pause between connections up to ten seconds, so a program that often aborts would crawl. KIP-890 raises the epoch at each abort, but only Java and franz-go speak it.
 
-**Tests.** The case, the unit tests of that file, `sarama_is_not_asked_to_repeat_a_batch_after_an_abort`, and the generated clients of `crates/tagline/tests/kafka/transactions/unruly_clients.rs`.
+**Tests.** The case, the unit tests of that file, `sarama_and_kafkajs_are_not_asked_to_repeat_a_batch_after_an_abort`, and the generated clients of `crates/tagline/tests/kafka/transactions/unruly_clients.rs`.
 
 **Cost.** After each abort, a producer waits for one retry at each node that it writes to. A proxy that connects to the node only once it has a request still defeats the rule.

@@ -9,6 +9,6 @@
 | `kafkajs-cannot-send-offsets-after-an-abort` | After one abort, all 10 transactions failed. | It knows `COORDINATOR_LOAD_IN_PROGRESS` by another name than the one that it repeats. | It gets `UNKNOWN_TOPIC_OR_PARTITION`. |
 | `sarama-cannot-start-a-producer-after-a-failover` | `InitProducerId` failed in 2 of 2 runs. | It takes `CONCURRENT_TRANSACTIONS` for fatal there. | Every client gets `COORDINATOR_LOAD_IN_PROGRESS`. |
 
-**Tests.** The cases, `sarama_is_not_asked_to_repeat_a_batch_after_an_abort`, `after_an_abort_librdkafka_is_believed_on_its_newest_connection_and_on_no_other` and `a_request_that_may_be_late_gets_an_error_after_which_its_client_repeats_it`.
+**Tests.** The cases, `sarama_and_kafkajs_are_not_asked_to_repeat_a_batch_after_an_abort`, `after_an_abort_librdkafka_is_believed_on_its_newest_connection_and_on_no_other` and `a_request_that_may_be_late_gets_an_error_after_which_its_client_repeats_it`.
 
 **Cost.** For those two libraries, a late batch that arrives before any on a newer connection is judged only by its numbers and its checksum.

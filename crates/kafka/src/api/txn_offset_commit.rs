@@ -35,8 +35,8 @@ pub async fn serve(
     let saved = save(call, &request, offsets).await;
     let saved = saved.map_err(|error| match error {
         ProducerFenced => InvalidProducerEpoch,
-        // It is the only error after which KafkaJS sends this request again.
-        CoordinatorLoadInProgress if call.may_be_kafkajs() => UnknownTopicOrPartition,
+        // It is the only error after which KafkaJS sends this request again. Others that use its version do so too.
+        CoordinatorLoadInProgress if call.version() == 1 => UnknownTopicOrPartition,
         _ => error,
     });
 

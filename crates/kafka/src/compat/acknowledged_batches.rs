@@ -58,7 +58,7 @@ impl AcknowledgedBatches {
         let Some(Progress { before, refused, .. }) = progress.flatten() else {
             return (None, None);
         };
-        (*before, refused.filter(|_| library == Library::Other).map(|(epoch, _)| epoch))
+        (*before, refused.filter(|_| library.may_be_unnamed()).map(|(epoch, _)| epoch))
     }
 
     /// Whether this batch begins an epoch, and its producer can have no other that is numbered 0.

@@ -54,7 +54,7 @@ impl Fingerprint {
         let producer = batch.producer();
         let is_whole = producer.is_some() && library.renumbers_whole_batches();
         let is_by_record = producer.is_some() && library.is_librdkafka();
-        let is_unnamed = producer.is_some() && library == Library::Other;
+        let is_unnamed = producer.is_some() && library.may_be_unnamed();
         let begins_epoch = producer.is_some_and(|it| it.epoch > 0 && it.sequence == 0);
         let is_listed = begins_epoch || has_objection && producer.is_some_and(|it| it.epoch > 0);
         let empty = || Box::new(EpochStart { first_ms: 0, checksums: Vec::new() });

@@ -14,9 +14,11 @@ pub enum Library {
     Java,
     FranzGo,
     KafkaPython,
+    /// From its `Version` 2.4 on, Sarama gives its name, though perhaps only after its first request.
+    Sarama,
     /// It has given a name that is not known here. Applications can rename franz-go and librdkafka.
     Unknown,
-    /// Sarama, or a library that gives no name, as Sarama and older franz-go do.
+    /// It has given no name, like KafkaJS, Sarama and older franz-go.
     #[default]
     Other,
 }
@@ -34,7 +36,8 @@ impl Library {
             "apache-kafka-java" => Self::Java,
             "kgo" => Self::FranzGo,
             "kafka-python" => Self::KafkaPython,
-            "" | "sarama" => Self::Other,
+            "sarama" => Self::Sarama,
+            "" => Self::Other,
             _ => Self::Unknown,
         }
     }
@@ -45,6 +48,11 @@ impl Library {
             (Self::Unknown, 0) => Self::Librdkafka,
             _ => self,
         }
+    }
+
+    /// Whether it is one of those that can go without a name.
+    pub fn may_be_unnamed(self) -> bool {
+        matches!(self, Self::Sarama | Self::Other)
     }
 
     pub fn is_librdkafka(self) -> bool {
@@ -79,7 +87,7 @@ impl Library {
 
     /// Whether it may give up a committed offset that lies beyond the latest, without trying a fetch.
     pub fn checks_offsets_against_the_end(self) -> bool {
-        matches!(self, Self::Other | Self::Unknown)
+        matches!(self, Self::Sarama | Self::Other | Self::Unknown)
     }
 
     /// Whether it is known to move past a batch without records. kafka-go goes back to the beginning.
@@ -108,7 +116,7 @@ impl Library {
     pub fn most_renumbered(self, nodes: usize) -> Option<usize> {
         match self {
             Self::Java => Some(CLIENT_WINDOW * nodes),
-            Self::FranzGo | Self::Unknown | Self::Other => Some(CLIENT_WINDOW),
+            Self::FranzGo | Self::Unknown | Self::Sarama | Self::Other => Some(CLIENT_WINDOW),
             // Unless `socket.max.fails` is 1, librdkafka keeps a connection on which requests time out.
             Self::Librdkafka | Self::KafkaPython => None,
         }

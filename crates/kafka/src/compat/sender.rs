@@ -84,7 +84,7 @@ impl Sender {
             (evidence.settled, evidence.exact_before) =
                 acknowledged.lock().hints(numbers, self.library);
         }
-        if self.is_like_kafkajs && self.library == Library::Other {
+        if self.is_like_kafkajs && self.library.may_be_unnamed() {
             evidence.may_begin_midway = may_begin_midway();
             // Sarama's retry has new timestamps. They are needed only to tell it from another batch numbered 0.
             if numbers.first == 0

@@ -96,7 +96,7 @@ impl Holder<'_> {
 }
 
 impl Transactions {
-    fn lead(&self, shard: ShardId) -> Result<Lead, ResponseError> {
+    pub fn lead(&self, shard: ShardId) -> Result<Lead, ResponseError> {
         let term = *self.host.leading.borrow().get(&shard).ok_or(NotCoordinator)?;
         let noted = self.lead_times.lock().get(&shard).copied().filter(|it| it.0 == term);
         Ok(Lead { term, began: noted.map_or_else(Instant::now, |it| it.1) })

@@ -46,8 +46,8 @@ pub enum Series<'a> {
     Steps(Producer),
     /// Its `TxnOffsetCommit` requests for the groups of a shard.
     Offsets(Producer, ShardId),
-    /// Its `Produce` requests.
-    Batches(Producer),
+    /// Its `Produce` requests for a shard.
+    Batches(Producer, ShardId),
 }
 
 #[derive(Clone, Copy)]
@@ -134,16 +134,35 @@ impl LateRequests {
         self.turn(Series::Steps(producer), lead.term, None, now);
     }
 
-    /// Notes a producer's batches, and says whether it has sent none through a newer connection.
+    /// Says whether a connection is known to be the newest through which a producer has sent batches for a shard, and notes
+    /// it if so. One from before this lead may have been given up for another node, until [it is used](Self::note_batches).
     pub fn is_newest_for_batches(
         &mut self,
-        producer: Producer,
+        (producer, shard): (Producer, ShardId),
+        lead: Lead,
         via: Connection,
         now: Instant,
     ) -> bool {
-        let turn = self.turn(Series::Batches(producer), 0, None, now);
-        turn.last = turn.last.max(Some(via.number));
+        let since = Some(lead.began).max(self.forgotten_until);
+        let turn = self.turn(Series::Batches(producer, shard), lead.term, since, now);
+        if turn.last.is_some() || Some(via.accepted) > turn.since {
+            turn.last = turn.last.max(Some(via.number));
+        }
         turn.last == Some(via.number)
+    }
+
+    /// The log has taken batches from this connection.
+    pub fn note_batches(
+        &mut self,
+        (producer, shard): (Producer, ShardId),
+        lead: Lead,
+        via: Connection,
+        now: Instant,
+    ) {
+        let key = self.hasher.hash_one(Series::Batches(producer, shard));
+        if let Some(turn) = self.turns.get_mut(&key).filter(|it| it.term == lead.term) {
+            (turn.last, turn.used) = (turn.last.max(Some(via.number)), now);
+        }
     }
 
     fn turn(
@@ -299,6 +318,22 @@ mod tests {
         assert_eq!([1, 1, 2].map(|it| node.takes(OFFSETS, 5, it, 9)), [false, true, true]);
         let not_before = |it| node.requests.not_before(PRODUCER, node.arrival(it, 0).via);
         assert_eq!([5, 6, 10].map(not_before), [5, 0, 5]);
+    }
+
+    #[test]
+    fn batches_are_not_believed_on_a_connection_from_before_the_lead_until_it_is_used() {
+        let (mut node, sender) = (Node::new(), (PRODUCER, ShardId(1)));
+        let ([old, new], now) = ([5, 11].map(|it| node.arrival(it, 0).via), node.at(12));
+        let (first, second) = (node.lead, Lead { term: 3, began: node.at(10) });
+        let requests = &mut node.requests;
+        assert!(requests.is_newest_for_batches(sender, first, old, now));
+        assert!(!requests.is_newest_for_batches(sender, second, old, now));
+        requests.note_batches(sender, first, old, now);
+        assert!(!requests.is_newest_for_batches(sender, second, old, now));
+        requests.note_batches(sender, second, old, now);
+        let believed =
+            [old, new, old].map(|it| requests.is_newest_for_batches(sender, second, it, now));
+        assert_eq!(believed, [true, true, false]);
     }
 
     #[test]

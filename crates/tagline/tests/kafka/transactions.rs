@@ -381,17 +381,17 @@ fn a_request_that_may_be_late_gets_an_error_after_which_its_client_repeats_it() 
 }
 
 #[test]
-fn sarama_is_not_asked_to_repeat_a_batch_after_an_abort() {
+fn sarama_and_kafkajs_are_not_asked_to_repeat_a_batch_after_an_abort() {
     let cluster = Cluster::start(&[]);
     let (mut teller, mut old) = (cluster.teller("teller", LONG_MS), cluster.leader());
     cluster.with_leader(|wire| teller.write(wire, "aborted"));
     cluster.end(teller, false).unwrap();
     cluster.with_leader(|wire| teller.add(wire, &[0])?[0]);
-    let told = [("a", 30_000), ("b", 10_000)].map(|(value, timeout_ms)| {
-        let mut request = teller.produce_request(value).with_timeout_ms(timeout_ms);
+    let told = [("a", -1), ("b", 0)].map(|(value, leader_epoch)| {
+        let mut request = teller.produce_request(value).with_timeout_ms(30_000);
         let records = &mut request.topic_data[0].partition_data[0].records;
         let mut bytes = records.take().unwrap().to_vec();
-        tagline_batch::set_leader_epoch(&mut bytes, 0);
+        tagline_batch::set_leader_epoch(&mut bytes, leader_epoch);
         *records = Some(bytes.into());
         offsets(old.call(&request).unwrap())[0]
     });

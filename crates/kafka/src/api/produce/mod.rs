@@ -32,8 +32,8 @@ use self::request::Request;
 pub(super) use self::request::TOPIC_ID_VERSION;
 use super::{Answer, ApiError, ClientContext, MAX_PRODUCE_BYTES, MAX_WIDTH, leader_hints, millis};
 use crate::accumulator::{AppendResult, Submission};
+use crate::compat::CLIENT_WINDOW;
 use crate::compat::sequence_errors::{ErrorContext, SequenceErrors};
-use crate::compat::{CLIENT_WINDOW, Library};
 use crate::error::CloseReason;
 use crate::headroom::WriteTurns;
 use crate::rope::Rope;
@@ -93,7 +93,7 @@ pub async fn start<'a>(
     };
     let (deadline, library) = (Instant::now() + timeout, *caller.library.lock());
     // KafkaJS repeats a request that has timed out on the same connection, so only a new one shows that it is alive.
-    let keeps_connections = library == Library::Other && request.has_version_of_kafkajs();
+    let keeps_connections = library.may_be_unnamed() && request.has_version_of_kafkajs();
     let host = &caller.broker.host;
     let (moves, nodes) = {
         let catalog = host.catalog.borrow();

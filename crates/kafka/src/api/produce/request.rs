@@ -52,11 +52,10 @@ impl<'a> Request<'a> {
         self.client_id == b"kafkajs" || self.timeout_ms == 30_000 && self.client_id != b"sarama"
     }
 
-    /// Whether it has Sarama's default client id or its default timeout, and its leader epoch of 0.
-    pub fn has_default_of_sarama(&self) -> bool {
+    /// Whether its first batch has the leader epoch that Sarama and KafkaJS write. Other libraries without a name write -1.
+    pub fn has_leader_epoch_of_zero(&self) -> bool {
         let first = self.topics.iter().flat_map(Topic::partitions).next();
-        (self.client_id == b"sarama" || self.timeout_ms == 10_000 && self.client_id != b"kafkajs")
-            && first.is_some_and(|it| Batch::parse(it.1).is_ok_and(|it| it.leader_epoch() == 0))
+        first.is_some_and(|it| Batch::parse(it.1).is_ok_and(|it| it.leader_epoch() == 0))
     }
 
     /// It counts topics and partitions in `things`, and stops at too many.

@@ -15,7 +15,6 @@ use super::request::Request;
 use super::{Fates, MAX_BATCH_BYTES};
 use crate::accumulator::{AppendResult, ProducedBatch};
 use crate::api::ClientContext;
-use crate::compat::Library;
 use crate::headroom::WriteTurns;
 
 pub async fn submit(
@@ -24,12 +23,12 @@ pub async fn submit(
     parcels: Vec<Parcel>,
     timeout: Duration,
 ) -> Vec<(Places, BoxFuture<'static, Fates>)> {
-    // These must not be asked for a retry without need. Sarama's retries overtake each other, and librdkafka hangs if it
-    // is aborting by then. Both close a connection on which they give up a request, and their numbers show the rest.
-    let is_believed = match *caller.library.lock() {
-        Library::Librdkafka => true,
-        library => library == Library::Other && request.has_default_of_sarama(),
-    };
+    // These must not be asked for a retry without need. Sarama's retries overtake each other, KafkaJS then sends its other
+    // open requests again under new numbers, and librdkafka hangs if it is aborting by then. A batch that one of them has
+    // given up is on a connection that it has closed, or has the numbers of the next, which is then refused.
+    let library = *caller.library.lock();
+    let is_believed =
+        library.is_librdkafka() || library.may_be_unnamed() && request.has_leader_epoch_of_zero();
     let mut turns =
         (!caller.feeds_job.load(Relaxed)).then(|| WriteTurns::new(Instant::now(), timeout));
     let (client, mut sent) = (caller.broker.host.client.with_patience(timeout), Vec::new());
@@ -68,6 +67,7 @@ fn stage(
     let (transactions, doubted) =
         (Arc::clone(&caller.broker.transactions), Arc::clone(&caller.doubted_batches));
     let (via, parts) = (caller.via(), Vec::from_iter(items.iter().map(|it| (it.tag, it.parts[0]))));
+    let lead = transactions.lead(shard).ok().filter(|_| is_believed);
     for item in &mut items {
         let doubt = doubted.lock().resolve(item.tag, item.parts[0]);
         item.parts[0].evidence.may_begin_midway = doubt.is_some();
@@ -79,8 +79,9 @@ fn stage(
     // Batches have checksums from format 23 on.
     if parts[0].1.evidence.checksum.is_some() {
         let mut late_requests = transactions.late_requests.lock();
-        let is_current =
-            is_believed && late_requests.is_newest_for_batches(producer, via, Instant::now());
+        let is_current = lead.is_some_and(|it| {
+            late_requests.is_newest_for_batches((producer, shard), it, via, Instant::now())
+        });
         stage = stage.not_before(if is_current {
             u64::MAX
         } else {
@@ -92,6 +93,14 @@ fn stage(
             Ok(fates) => fates,
             Err(failure) => return vec![Err(failure); parts.len()],
         };
+        if let Some(lead) = lead.filter(|_| fates.iter().any(Result::is_ok)) {
+            transactions.late_requests.lock().note_batches(
+                (producer, shard),
+                lead,
+                via,
+                Instant::now(),
+            );
+        }
         for (&(tag, part), refusal) in
             parts.iter().zip(&fates).filter_map(|it| Some((it.0, it.1.err()?)))
         {
