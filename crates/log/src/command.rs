@@ -349,6 +349,9 @@ pub enum Query {
     /// Gives [`Answer::Slot`] with only what the transaction's slot would publish next, were it committed now.
     #[serde(with = "VariantSince::<22>")]
     Unpublished(TransactionId),
+    /// Gives [`Answer::Time`] of the shard's last recovery that may have lost acknowledged entries, or zero.
+    #[serde(with = "VariantSince::<23>")]
+    LastLoss(()),
 }
 
 /// Anything that a shard can be asked.

@@ -8,7 +8,7 @@ use tagline_schema::SchemaId;
 use crate::contents::Contents;
 use crate::ids::{IdClock, LAST_FOREIGN_ID};
 
-const LOST: &str = "it may have been registered after the backup that was restored. If so, import it under that id";
+const LOST: &str = "it may have been registered after the backup that was restored, or lost in a recovery. If so, import it under that id";
 
 /// The answer about an id that these contents lack, which are those of the log's end. `can_give_up` says whether the cluster
 /// has [that format](tagline_metadata::GIVING_UP_FORMAT).
@@ -45,8 +45,8 @@ mod tests {
 
     #[test]
     fn an_id_that_a_restore_may_have_lost_is_in_no_absence_until_it_is_given_up() {
-        let before = IdClock { now_ms: 1_800_000_000_000, offset_floor: 0 };
-        let restored = IdClock { offset_floor: tagline_log::offset_floor(before.now_ms), ..before };
+        let before = IdClock::new(1_800_000_000_000, 0);
+        let restored = IdClock::new(before.now_ms, tagline_log::offset_floor(before.now_ms));
         let (mut contents, lost) =
             (Contents::default(), SchemaId::Id(before.next(0, |_| false).unwrap()));
         assert!(matches!(judge(&contents, before, lost, true), SchemaAnswer::Absent(_)));
@@ -68,7 +68,7 @@ mod tests {
     #[test]
     fn a_restore_may_have_lost_the_first_id_that_was_imported() {
         let now_ms = 1_800_000_000_000;
-        let restored = IdClock { now_ms, offset_floor: tagline_log::offset_floor(now_ms) };
+        let restored = IdClock::new(now_ms, tagline_log::offset_floor(now_ms));
         let (mut contents, id) = (Contents::default(), SchemaId::Id(9));
         let SchemaAnswer::Unlikely((ids, _)) = judge(&contents, restored, id, true) else {
             panic!()

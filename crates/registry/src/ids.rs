@@ -21,6 +21,8 @@ pub struct IdClock {
     pub now_ms: u64,
     /// The offset to which it last skipped.
     pub offset_floor: u64,
+    /// The last of those that followed a loss. A recovery that loses nothing skips too.
+    pub floor_after_loss: u64,
 }
 
 fn seconds(offset: u64) -> u64 {
@@ -28,9 +30,15 @@ fn seconds(offset: u64) -> u64 {
 }
 
 impl IdClock {
+    /// That of a shard whose last skip, if any, followed a loss.
+    pub fn new(now_ms: u64, offset_floor: u64) -> Self {
+        Self { now_ms, offset_floor, floor_after_loss: offset_floor }
+    }
+
     /// The highest id that a history which was undone can have given out, if there was one.
     pub fn last_lost(self) -> Option<u32> {
-        (self.offset_floor > 0).then(|| seconds(self.offset_floor).min(MAX_ID.into()) as u32)
+        (self.floor_after_loss > 0)
+            .then(|| seconds(self.floor_after_loss).min(MAX_ID.into()) as u32)
     }
 
     /// The first free id above `last_issued`, or the seconds until the clock allows that.
@@ -53,7 +61,7 @@ mod tests {
 
     #[test]
     fn a_new_registry_gives_many_ids_at_once_and_passes_over_imported_ones() {
-        let clock = IdClock { now_ms: NOW_MS, offset_floor: 0 };
+        let clock = IdClock::new(NOW_MS, 0);
         let first = clock.next(0, |_| false).unwrap();
         assert_eq!(clock.next(first + 100_000, |_| false), Ok(first + 100_001));
         assert_eq!(clock.next(first, |id| id <= first + 2), Ok(first + 3));
@@ -61,7 +69,7 @@ mod tests {
 
     #[test]
     fn after_a_restore_ids_are_above_any_that_was_possible_before() {
-        let before = IdClock { now_ms: NOW_MS, offset_floor: 0 };
+        let before = IdClock::new(NOW_MS, 0);
         let restored = IdClock { offset_floor: offset_floor(NOW_MS), ..before };
         assert_eq!(restored.next(0, |_| false), Err(1));
         let first = IdClock { now_ms: NOW_MS + 1000, ..restored }.next(0, |_| false).unwrap();

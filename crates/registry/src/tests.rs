@@ -25,7 +25,7 @@ fn apply<T>(
 }
 
 fn register(contents: &mut Contents, subject: &str, offer: &Offer) -> Result<u32> {
-    let clock = IdClock { now_ms: 1_800_000_000_000, offset_floor: 0 };
+    let clock = IdClock::new(1_800_000_000_000, 0);
     apply(contents, |it| rules::register(it, clock, &Caller(None), subject, offer)).map(|it| it.1)
 }
 

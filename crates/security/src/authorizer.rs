@@ -117,6 +117,7 @@ impl Authorizer {
                 | Query::Names(_)
                 | Query::Staged(_)
                 | Query::Unpublished(_)
+                | Query::LastLoss(())
                 | Query::Overdue(()),
             )
             | Operation::Command(Command::AcceptClocks(_) | Command::DoubtSeals(_)) => {

@@ -18,6 +18,8 @@ const LEAD: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(400);
 /// Both double after each attempt that fails, up to this many times.
 const MAX_DOUBLINGS: u32 = 3;
+/// New commits of transactions may wait so many timeouts before that, while earlier ones are finished.
+const SETTLING_TIMEOUTS: u32 = 3;
 /// A lease is renewed when this part of it has passed.
 const RENEWALS_PER_LEASE: u32 = 10;
 /// While there is progress to tell, it is renewed this often, so that trims keep flowing.
@@ -45,6 +47,7 @@ pub(super) struct Cut {
 enum Round {
     /// No shard is made to wait until all have shown that they answer, and that they allow it.
     Probe,
+    Settle,
     Prepare,
     SetCut,
     Advance,
@@ -135,7 +138,13 @@ impl Cut {
     fn begin_next_round(&mut self, session: &mut Session, now: Duration) {
         let (id, timeout_ms) = (self.id, self.timeout().as_millis() as u32);
         self.round = match self.round {
-            Round::Probe => {
+            Round::Probe if session.topology().format() >= 23 => {
+                self.deadline = Some(now + SETTLING_TIMEOUTS * self.timeout());
+                let settle = BackupStep::Settle(SETTLING_TIMEOUTS * timeout_ms);
+                self.call_all(session, |_| Command::Backup((id, settle.clone())));
+                Round::Settle
+            }
+            Round::Probe | Round::Settle => {
                 // Those that were prepared first have given up by then.
                 self.deadline = Some(now + 2 * self.timeout());
                 self.call_all(session, |_| {

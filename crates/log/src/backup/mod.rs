@@ -21,7 +21,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::PackedSlices;
-use crate::{Stamp, Tag};
+use crate::{Stamp, Tag, VariantSince};
 
 pub use crate::shard::{RetainedTag, ShardSnapshot, UnpublishedCommit};
 
@@ -63,6 +63,10 @@ pub enum BackupStep {
     },
     /// Forgets the backup. Gives [`Answer::Done`](crate::Answer::Done).
     End,
+    /// Has new commits of transactions wait for up to so many milliseconds, and nothing else. A home answers *busy* until its own are finished, so
+    /// that `Prepare` need not keep producers waiting for those. Gives [`Answer::Done`](crate::Answer::Done).
+    #[serde(with = "VariantSince::<23>")]
+    Settle(u32),
 }
 
 /// What a backup reads from any replica of a shard that has passed its cut.

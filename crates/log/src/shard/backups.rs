@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Effect, ShardState};
 use crate::transaction::{HomeStep, SlotStep};
-use crate::{Answer, BackupId, BackupStep, Command, Operation, Refusal, Stamp, Tag, format};
+use crate::{
+    Answer, BackupId, BackupStep, Command, FieldSince, Operation, Refusal, Stamp, Tag, format,
+};
 
 /// A further backup takes the place of the one that would lapse first.
 const MAX_BACKUPS: usize = 4;
@@ -46,6 +48,9 @@ pub struct Backup {
     /// size of checkpoints: if every replica that has it restarts, the backup takes a new cut.
     #[serde(skip)]
     pub snapshot: Option<(Bytes, u64)>,
+    /// Set from [`BackupStep::Settle`] until the preparation. Only commits wait meanwhile.
+    #[serde(with = "FieldSince::<23>")]
+    is_settling: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,6 +89,28 @@ impl Backups {
 
     pub fn get(&self, id: BackupId) -> Option<&Backup> {
         self.active.iter().find(|backup| backup.id == id)
+    }
+
+    /// The backup's place. One that is new starts by settling.
+    fn begin(&mut self, id: BackupId, lapses_at_ms: u64) -> usize {
+        let active = &mut self.active;
+        active.iter().position(|backup| backup.id == id).unwrap_or_else(|| {
+            if active.len() >= MAX_BACKUPS {
+                active.sort_by_key(|backup| backup.lapses_at_ms);
+                active.remove(0);
+            }
+            active.push(Backup {
+                id,
+                prepared: Stamp::ZERO,
+                lapses_at_ms,
+                phase: Phase::Prepared,
+                cut: Stamp::ZERO,
+                pinned: BTreeMap::new(),
+                snapshot: None,
+                is_settling: true,
+            });
+            active.len() - 1
+        })
     }
 
     /// Whether the operation renews a backup, while the shard keeps slices only for backups' sake.
@@ -129,14 +156,18 @@ impl Backups {
             }
             _ => false,
         };
-        !goes_on
-            && self.active.iter().any(|backup| (waits_from..Phase::Copying).contains(&backup.phase))
+        let begins_a_commit = matches!(command, Command::Home(step) if matches!(step.1, HomeStep::Decide { commits: true, .. }));
+        let delays = |backup: &Backup| match backup.is_settling {
+            true => begins_a_commit,
+            false => (waits_from..Phase::Copying).contains(&backup.phase),
+        };
+        !goes_on && self.active.iter().any(delays)
     }
 
     /// Gives up the cuts that the shard has yet to pass, because a publish is about to lie below them. Its
     /// producer may have read beyond such a cut on another shard.
     pub(super) fn spoil_cuts_ahead(&mut self) {
-        self.active.retain(|backup| backup.phase >= Phase::CutPassed);
+        self.active.retain(|backup| backup.is_settling || backup.phase >= Phase::CutPassed);
     }
 
     /// How far a tag may be trimmed now, if there is a limit.
@@ -154,12 +185,22 @@ impl ShardState {
     ) -> Result<Answer, Refusal> {
         let (now_ms, last_stamp) = (self.clock.uptime_ms(), self.last_stamp);
         let backup = self.backups.active.iter_mut().find(|backup| backup.id == id);
+        let lapse_after = |ms: u32| now_ms.saturating_add(ms.min(MAX_PREPARE_MS).into());
         let answer = match (step, backup) {
-            (BackupStep::Prepare { timeout_ms }, _) => {
-                let lapses_at_ms = now_ms.saturating_add(timeout_ms.min(MAX_PREPARE_MS).into());
-                Answer::Reached(self.prepare_backup(id, lapses_at_ms)?)
+            (BackupStep::Settle(timeout_ms), _) if self.format >= 23 => {
+                self.backups.begin(id, lapse_after(timeout_ms));
+                if self.transactions.is_committing() {
+                    return Err(Refusal::Busy);
+                }
+                Answer::Done
             }
-            (BackupStep::SetCut { prepared, cut }, Some(backup)) if backup.prepared == prepared => {
+            (BackupStep::Settle(_), _) => Answer::Done,
+            (BackupStep::Prepare { timeout_ms }, _) => {
+                Answer::Reached(self.prepare_backup(id, lapse_after(timeout_ms))?)
+            }
+            (BackupStep::SetCut { prepared, cut }, Some(backup))
+                if backup.prepared == prepared && !backup.is_settling =>
+            {
                 if backup.phase == Phase::Prepared && last_stamp.plus(COMMAND_STAMPS) < cut {
                     (backup.phase, backup.cut) = (Phase::CutSet, cut);
                 } else if backup.phase == Phase::Prepared || backup.cut != cut {
@@ -188,24 +229,12 @@ impl ShardState {
     }
 
     fn prepare_backup(&mut self, id: BackupId, lapses_at_ms: u64) -> Result<Stamp, Refusal> {
-        let active = &mut self.backups.active;
-        let place = active.iter().position(|backup| backup.id == id).unwrap_or_else(|| {
-            if active.len() >= MAX_BACKUPS {
-                active.sort_by_key(|backup| backup.lapses_at_ms);
-                active.remove(0);
-            }
-            active.push(Backup {
-                id,
-                prepared: Stamp::ZERO,
-                lapses_at_ms,
-                phase: Phase::Prepared,
-                cut: Stamp::ZERO,
-                pinned: BTreeMap::new(),
-                snapshot: None,
-            });
-            active.len() - 1
-        });
-        if active[place].prepared == Stamp::ZERO {
+        let place = self.backups.begin(id, lapses_at_ms);
+        let backup = &mut self.backups.active[place];
+        if std::mem::take(&mut backup.is_settling) {
+            backup.lapses_at_ms = lapses_at_ms;
+        }
+        if backup.prepared == Stamp::ZERO {
             if self.format >= 23 && self.transactions.is_committing() {
                 return Err(Refusal::Busy);
             }

@@ -49,6 +49,12 @@ impl ShardState {
         self.recoveries.push(recovery);
     }
 
+    /// See [`Query::LastLoss`](crate::Query::LastLoss). The oldest that is remembered stands for any before it.
+    pub fn last_loss_ms(&self) -> u64 {
+        let oldest = self.recoveries.first().filter(|_| self.recoveries.len() >= KEPT_RECOVERIES);
+        self.recoveries.iter().rfind(|it| it.accepts_loss).or(oldest).map_or(0, |it| it.at_ms)
+    }
+
     /// Aborts the open transactions and fences their producers, for a recovery that may lose some of their steps or batches.
     pub fn interrupt_transactions(&mut self) {
         self.transactions.interrupt(self.clock.uptime_ms());

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tagline_log::{
-    Client, Cursor, Failure, Order, Position, ReadSpec, Reader, Record, Refusal, ShardId, Stamp,
-    Start, Tag, WriterId, WriterSpec,
+    Answer, Client, Cursor, Failure, Order, Position, Query, ReadSpec, Reader, Record, Refusal,
+    ShardId, Stamp, Start, Tag, WriterId, WriterSpec, offset_floor,
 };
 use tagline_metadata::{Catalog, ConfirmedCatalog, FollowedRegistry, REGISTRY_FORMAT, Rejection};
 use tokio::sync::{Semaphore, watch};
@@ -76,6 +76,20 @@ impl ControlShard {
         })
     }
 
+    /// See [`IdClock::floor_after_loss`]. Before format 23 the shard cannot be asked, so any skip counts.
+    async fn floor_after_loss(&self, floor: u64) -> Result<u64, Failure> {
+        let restored = {
+            let catalog = self.catalog.borrow();
+            catalog.shards.get(&HOME).filter(|_| catalog.format() >= 23).map(|it| it.offset_floor)
+        };
+        let Some(restored) = restored.filter(|&it| it < floor) else { return Ok(floor) };
+        match self.client.call(HOME, Query::LastLoss(())).await? {
+            Answer::Time(0) => Ok(restored),
+            Answer::Time(at_ms) => Ok(offset_floor(at_ms).clamp(restored, floor)),
+            _ => Err(Failure::Unknown),
+        }
+    }
+
     fn reader(&self, after: Stamp, through: Option<Stamp>) -> Reader {
         let from = Start::After(Cursor::after(Position { stamp: after, shard: HOME }));
         self.client.reader(ReadSpec { from, through, order: Order::Ahead, ..ReadSpec::new([TAG]) })
@@ -98,10 +112,12 @@ impl Log for ControlShard {
         let tags = self.client.describe(HOME, vec![TAG, UNUSED_TAG]);
         let (tags, now_ms) = futures::try_join!(tags, self.client.time_ms(HOME))?;
         let [tag, unused] = &tags[..] else { return Err(Failure::Unknown) };
+        let mut clock = IdClock::new(now_ms, unused.end_offset());
+        clock.floor_after_loss = self.floor_after_loss(clock.offset_floor).await?;
         Ok(End {
             stamp: tag.last.map_or(Stamp::ZERO, |it| it.stamp),
             offset: tag.end_offset(),
-            clock: IdClock { now_ms, offset_floor: unused.end_offset() },
+            clock,
         })
     }
 

@@ -31,7 +31,7 @@ impl Shard {
 
     fn end(&self) -> End {
         let (stamp, offset) = self.records.last().map_or((Stamp::ZERO, 0), |it| (it.0, it.1 + 1));
-        let clock = IdClock { now_ms: self.now_ms(), offset_floor: self.floor };
+        let clock = IdClock::new(self.now_ms(), self.floor);
         End { stamp, offset: offset.max(self.floor), clock }
     }
 

@@ -123,7 +123,7 @@ impl DiskAdmission {
         short.retain(|&it| {
             cx.space_of(it) >= DiskSpace::Low && cx.silence_ticks(it) <= ABSENCE_TICKS
         });
-        let begins = matches!(step, BackupStep::Prepare { .. });
+        let begins = matches!(step, BackupStep::Settle(_) | BackupStep::Prepare { .. });
         if begins && log.state.backups.is_empty() {
             self.short_before_backup.clone_from(&short);
         }

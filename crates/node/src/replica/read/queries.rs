@@ -40,6 +40,7 @@ pub(crate) fn answer(
             Answer::Overdue(state.transactions.overdue(shard, state.clock.uptime_ms()))
         }
         Query::Time => Answer::Time(state.clock.logged_ms()),
+        Query::LastLoss(()) => Answer::Time(state.last_loss_ms()),
         Query::Uptime => Answer::Uptime(state.clock.uptime_ms()),
         Query::Clocks => Answer::Clocks(ShardClocks {
             wall_ms: state.clock.wall_ms(),

@@ -70,6 +70,19 @@ fn a_cut_is_prepared_only_once_the_commits_that_were_decided_are_published() {
 }
 
 #[test]
+fn while_a_backup_waits_for_a_commit_only_further_commits_wait() {
+    let (mut shard, id) = (shard_in_a_transaction(), BackupId(1));
+    let settle = || Command::Backup((id, BackupStep::Settle(5000)));
+    shard.decide(FIRST, true);
+    assert_eq!(shard.run(settle()), Err(Refusal::Busy));
+    shard.publish(FIRST);
+    shard.home(HomeStep::Finish(FIRST)).unwrap();
+    assert_eq!(shard.run(settle()), Ok(Answer::Done));
+    assert!(shard.open(SECOND).is_ok());
+    assert_eq!(shard.commit(SECOND, &[]), Err(Refusal::Busy));
+}
+
+#[test]
 fn a_recovery_that_loses_nothing_aborts_only_what_has_written_to_a_shard_that_does() {
     for (lossy_shards, phase) in [(vec![], Phase::Committing), (vec![THERE], Phase::Aborting)] {
         let mut shard = shard_in_a_transaction();
