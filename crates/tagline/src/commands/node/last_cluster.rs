@@ -12,6 +12,9 @@ use std::{env, fs, io};
 use siphasher::sip::SipHasher;
 use tagline_log::ClusterId;
 
+/// An empty file in a folder that a restore has made, until a node runs on it. Such a folder is of another cluster on purpose.
+pub const JUST_RESTORED: &str = "restore.unused";
+
 /// The record for one data folder, which may not exist.
 pub struct LastCluster {
     dir: PathBuf,
@@ -32,6 +35,9 @@ impl LastCluster {
 
     /// The cluster that the node must be of, and the reason in words.
     pub fn required(&self) -> Option<(ClusterId, String)> {
+        if self.dir.join(JUST_RESTORED).exists() {
+            return None;
+        }
         let (id, _) = self.read().filter(|it| Some(it.1) != file_system(&self.dir))?;
         let reason = format!(
             "{} was on another file system when it last ran in cluster {id}, so the node insists on that \
@@ -45,6 +51,10 @@ impl LastCluster {
     /// Notes that the node runs in this cluster. No record is made of a folder that cannot go missing without it,
     /// or of one in memory, which every boot empties.
     pub fn note(&self, id: ClusterId) -> io::Result<()> {
+        if self.dir.join(JUST_RESTORED).exists() {
+            self.read().map_or(Ok(()), |_| fs::remove_file(&self.file))?;
+            fs::remove_file(self.dir.join(JUST_RESTORED))?;
+        }
         let Some(here) = file_system(&self.dir) else { return Ok(()) };
         let is_in_memory = rustix::fs::statfs(&self.dir)?.f_type == libc::TMPFS_MAGIC;
         let is_needless = is_in_memory || file_system(&self.file) == Some(here);

@@ -1,6 +1,6 @@
 //! `tagline node`: one log node, with its agent. After SIGTERM it hands over what it leads.
 
-mod last_cluster;
+pub(crate) mod last_cluster;
 pub(crate) mod startup;
 
 use std::fs::{self, Permissions};

@@ -19,6 +19,7 @@ use tagline_log::NodeId;
 use tagline_store::{FileDisk, StoreConfig};
 
 use crate::commands::backup::report::progress_bar;
+use crate::commands::node::last_cluster::JUST_RESTORED;
 use crate::commands::up::shape::Shape;
 
 const NOTE: &str = "restore.incomplete";
@@ -112,6 +113,7 @@ impl Target {
             if *folder != self.dir {
                 claim(folder)?;
             }
+            create_privately(&folder.join(JUST_RESTORED), b"")?;
             // The records and the users' password hashes go into it.
             fs::set_permissions(folder, Permissions::from_mode(0o700))?;
             let disk = Arc::new(FileDisk::open(folder)?);
