@@ -365,6 +365,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [librdkafka was told that a committed transaction was aborted](librdkafka-is-told-that-a-committed-transaction-is-aborted.md)
 - [The retry that tells a late request from a live one broke three clients](retries-after-an-abort-break-clients.md)
 - [Java never added its partitions after a failover](java-never-adds-its-partitions-after-a-failover.md)
+- [An aborted record was committed once a lead had gone away and come back](late-batch-of-librdkafka-is-committed-after-a-lead-returns.md)
+- [After an abort, KafkaJS stored records twice, and renamed clients failed](kafkajs-stores-a-record-twice-after-an-abort.md)
 
 ## Schemas
 
@@ -397,6 +399,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Two slow schemas stopped a node's registry](two-slow-schemas-stop-a-nodes-registry.md)
 - [Unread lists of schemas took gigabytes](unread-lists-of-schemas-take-gigabytes.md)
 - [The registry refused a deletion that it had just made](registry-refuses-its-own-deletion.md)
+- [An Avro alias hid a type that has no namespace](avro-alias-hides-a-type-without-a-namespace.md)
+- [After a recovery that lost nothing, one damaged record stopped billing](lossless-recovery-lets-a-damaged-record-stop-billing.md)
 
 ## Kafka consumers and groups
 
@@ -600,6 +604,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A restored cluster had records beyond the offsets that the restore printed](restore-has-records-beyond-its-printed-offsets.md) *(open)*
 - [Restored and migrated tables had no parity](restored-tables-have-no-parity.md)
 - [A quiet partition held SQL's rows for as long as the backup was old](rows-wait-for-hours-after-a-restore.md)
+- [A backup stalled all producers behind a large commit](backup-stalls-producers-behind-a-large-commit.md)
+- [`up` refused a backup that was restored onto a replaced disk](up-cannot-start-a-restore-on-a-replaced-disk.md)
 
 ## Recovering a stopped shard
 
@@ -744,6 +750,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A user who may only write a stream could not describe it](writer-cannot-describe-its-stream.md)
 - [Silent connections shut a newcomer out of a secured node](pending-logins-shut-out-a-newcomer.md)
 - [`status` showed an advertiser's total to a user who could only send refunds](status-shows-an-advertisers-total-without-the-right.md)
+- [The console showed a removed user new records as a cut healed](removed-user-reads-as-a-cut-heals.md)
 
 ## Tests and the simulator
 
@@ -764,3 +771,4 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Some tests could fail on a slow machine although the system was right](tests-that-raced-the-clock.md)
 - [The simulator's time checker missed that time had been set far back between two records](the-time-checker-missed-a-low-between-two-records.md)
 - [The simulator's check of logged time failed on runs that were right](time-check-fails-on-records-in-doubt.md)
+- [A scene of `tagline chaos` sometimes had no zombie to refuse](zombie-whose-leader-dies-is-not-refused.md)

@@ -114,6 +114,11 @@ impl Findings {
         }
     }
 
+    /// Whether any is about an answer, and not only about how the cluster fared.
+    pub fn has_wrong_answer(&self) -> bool {
+        self.examples.iter().any(|it| !matches!(it.rule, Rule::Fencing | Rule::Recovery))
+    }
+
     pub fn of(&self, rule: Rule) -> impl Iterator<Item = &Violation> {
         self.examples.iter().filter(move |it| it.rule == rule)
     }

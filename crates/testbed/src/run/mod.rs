@@ -298,9 +298,9 @@ impl LoadRun {
         while !self.oracle().is_settled() {
             let now_rows = self.oracle().rows.sum();
             // After a wrong answer, the accounts may never balance.
-            let deadline = match self.oracle().findings.count {
-                0 => owed_at.max(heard_at + PATIENCE),
-                _ => heard_at + EPILOGUE,
+            let deadline = match self.oracle().findings.has_wrong_answer() {
+                false => owed_at.max(heard_at + PATIENCE),
+                true => heard_at + EPILOGUE,
             };
             if now_rows > rows {
                 (rows, heard_at) = (now_rows, self.now());
