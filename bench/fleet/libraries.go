@@ -32,8 +32,8 @@ const (
 
 // What docs/kafka.md advises. A relay gives each of its clients the settings in the variable KAFKA_SETTINGS.
 var quickFailoverSettings = map[string]string{
-	"java": "request.timeout.ms=2000 socket.connection.setup.timeout.ms=1000 retry.backoff.ms=20 metadata.max.age.ms=1000",
-	"librdkafka": "request.timeout.ms=2000 socket.timeout.ms=2000 socket.connection.setup.timeout.ms=1000 retry.backoff.ms=20 " +
+	"java": "request.timeout.ms=1000 socket.connection.setup.timeout.ms=500 retry.backoff.ms=20 metadata.max.age.ms=1000",
+	"librdkafka": "request.timeout.ms=1500 socket.timeout.ms=1500 socket.connection.setup.timeout.ms=1000 retry.backoff.ms=20 " +
 		"topic.metadata.refresh.interval.ms=1000",
 }
 

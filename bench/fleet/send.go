@@ -46,7 +46,7 @@ type progress struct {
 func connect(o *options, more ...kgo.Opt) *kgo.Client {
 	if o.quickFailover {
 		more = append(more, kgo.ProduceRequestTimeout(1250*time.Millisecond), kgo.FetchMaxWait(1250*time.Millisecond),
-			kgo.RequestTimeoutOverhead(750*time.Millisecond), kgo.DialTimeout(750*time.Millisecond),
+			kgo.RequestTimeoutOverhead(750*time.Millisecond), kgo.Dialer(shunningDialer(750*time.Millisecond, 250*time.Millisecond)),
 			kgo.MetadataMinAge(20*time.Millisecond), kgo.MetadataMaxAge(time.Second),
 			kgo.RetryBackoffFn(func(int) time.Duration { return 20 * time.Millisecond }))
 	}
