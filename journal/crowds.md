@@ -84,3 +84,24 @@ So a large cluster should still give those five nodes several cores. A standby t
 
 So the patch was not kept. The builds also differ by half an hour of other changes, and one start says little. The first row does show what sparing the control shard gained at this size: 19 s became 5.9, on other machines.
 These machines missed a p99 of 150 ms in many seconds before the fault.
+
+## Tracing a failover
+
+**The question:** what do the control shard's machines do for each worker, and who made those 600 connections? [`bench/machines/rehearse`](../bench/machines/rehearse) ran 130 machines as network namespaces, with three machines
+to a shard as among 497. We sorted every packet of those five machines by its first message. The machine was busy with other work, so trust the counts.
+
+| what the trace showed | by arithmetic, among 497 | now |
+| --- | --- | --- |
+| **A beat costs three packets.** The controller keeps it for longer than the kernel delays its acknowledgement. | 2,300 beats a second, which with the nodes' beats were the 8,800 packets of a machine that is full at 10,000. | In a crowd, the workers that run tasks beat 640 times a second in all. Spares beat once in 4 ms for each machine, up to 4 s. That makes 810 beats. |
+| **A new controller took every spare for busy at first,** and slowed it down over four seconds. | 4,500 beats a second, just after the election. | A spare's first beat is kept as long as its others. |
+| **It gave a ledger to its own machine.** Large tasks were dealt to the least loaded workers, and the control shard's have no load. That ledger dialled every replica of every first-stage shard. | 370 connections. With the next row, these are probably the 600. | The control shard's machines get no tasks. A large task goes to its next leader's machine if that is idle, and so need not move again. A task dials followers one at a time. |
+| It dialled every leader at once, for its policy and for the age clock, and soon each node that had not had its turn yet. | 164 connections, and those to relays. | These wait until the nodes have had their turns. |
+| **Every node read the schema registry from the leader.** So all were told of the election at once, subscribed before the new leader could serve, tried another replica, and came back. | About ten packets for each node, and more the slower the leader is. | They read from followers, as they do the catalog. |
+| A worker without a controller beat again every 500 ms. After a second it also dialled a new node twice a second for the topology, and nodes asked their peers for the catalog. | Over 1,000 new connections a second, between machines that had never spoken. | A beat is kept for as long as a spare's. Those wider searches begin only if no replica has answered for seconds. |
+| The dead were given up in three steps, as their successors' turns to beat came. | Up to 3 s. | The last controller's rack is given up as soon as two thirds of the other workers have called, and none from there. New leaders do not wait for their turn. |
+
+A slow spare would notice a lost controller late, so it pings the next replica, which then announces its election. Spares' long beats wait for format 23, since an older worker would take them for a failure.
+
+**What it costs.** A frozen worker is noticed up to 100 ms later among 128 tasks, 160 ms among 164, and 300 ms among 331 or more. `status` shows it as up for longer. After a failover, age stands still and edits wait for 6 ms for each node.
+
+**Not built:** a standby that claims its task without the controller. A task with little state has no standby, claims would need a second issuer, and a dead task's only witness would be its shard's new leader.

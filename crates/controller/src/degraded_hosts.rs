@@ -1,4 +1,5 @@
-//! The machines that tasks are kept away from, because their log node says that it is sick.
+//! The machines that tasks are kept away from, because their log node says that it is sick, or because
+//! a whole crowd calls on it.
 //!
 //! The node has compared itself with its peers already, and says that it is well again only after a
 //! while. Its workers are treated as if they were being drained, so their tasks move without a stop.
@@ -7,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tagline_log::{NodeId, Symptom};
+use tagline_log::{NodeId, Symptom, Topology};
 use tagline_metadata::protocol::NodeHeartbeat;
 use tagline_metadata::{Catalog, Worker};
 
@@ -46,11 +47,19 @@ impl DegradedHosts {
     /// The names of those machines, unless they have half of the workers. The rest might not cope.
     pub fn avoided<'a>(&self, catalog: &'a Catalog) -> BTreeSet<&'a str> {
         let sick = self.nodes.iter().filter(|(_, (_, is_avoided))| *is_avoided);
-        let nodes = sick.filter_map(|(id, _)| catalog.nodes.get(id));
-        let hosts = BTreeSet::from_iter(nodes.map(|node| node.host.as_str()));
-        let is_there = |worker: &&Arc<Worker>| hosts.contains(worker.host.as_str());
-        let are_few = hosts.is_empty()
-            || 2 * catalog.workers.values().filter(is_there).count() < catalog.workers.len();
-        if are_few { hosts } else { BTreeSet::new() }
+        let mut hosts = hosts_if_few(catalog, sick.map(|(&id, _)| id));
+        if catalog.nodes.len() > Topology::CROWD_NODES {
+            hosts.extend(hosts_if_few(catalog, catalog.topology().crowded_nodes()));
+        }
+        hosts
     }
+}
+
+fn hosts_if_few(catalog: &Catalog, nodes: impl Iterator<Item = NodeId>) -> BTreeSet<&str> {
+    let nodes = nodes.filter_map(|id| catalog.nodes.get(&id));
+    let hosts = BTreeSet::from_iter(nodes.map(|node| node.host.as_str()));
+    let is_there = |worker: &&Arc<Worker>| hosts.contains(worker.host.as_str());
+    let are_few = hosts.is_empty()
+        || 2 * catalog.workers.values().filter(is_there).count() < catalog.workers.len();
+    if are_few { hosts } else { BTreeSet::new() }
 }

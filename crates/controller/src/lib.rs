@@ -42,8 +42,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tagline_log::{CatalogPolicy, Failure, NodeId, ShardId};
-use tagline_metadata::protocol::{NodeHeartbeat, Reply, SLOW_BEAT, WorkerHeartbeat};
+use tagline_log::{CatalogPolicy, Failure, NodeId, ShardId, Topology};
+use tagline_metadata::protocol::{NodeHeartbeat, Reply, SLOW_BEAT, WorkerHeartbeat, spare_beat};
 use tagline_metadata::{Account, Catalog, Change, Edit, JobId, Node, Rejection, TaskId, WorkerId};
 
 use assignments::AssignmentIndex;
@@ -72,6 +72,9 @@ pub const TICK: Duration = Duration::from_millis(25);
 const BEAT: Duration = Duration::from_millis(100);
 /// In a large cluster beats are spaced out, to keep to this many a second in all.
 const BEATS_PER_SECOND: u32 = 5000;
+/// In a crowd, the workers that run tasks keep to this many. A beat costs the controller's machine three packets, and
+/// that machine must have most of its time left for a failover. See `journal/crowds.md`.
+const CROWD_BEATS_PER_SECOND: u32 = 640;
 /// So many beats may always be answered in one tick.
 const MIN_PROMPTS: usize = 32;
 /// More may be, up to this many times the average, so that a backlog drains.
@@ -326,7 +329,9 @@ impl Controller {
         }
         let mut interval = self.beat_interval(now);
         if Spares::is_settled(beat) && self.assignment_index.jobs_run_by(id).is_empty() {
-            interval = interval.max(self.spares.interval(now, id, self.words.len()));
+            let catalog = self.catalog_writer.ahead();
+            let longest = spare_beat(catalog.nodes.len().min(self.names.len()), catalog.format());
+            interval = interval.max(self.spares.interval(now, id, self.words.len(), longest));
         } else {
             self.spares.remove(id);
         }
@@ -545,10 +550,15 @@ impl Controller {
     }
 
     fn beat_interval(&self, now: Duration) -> Duration {
-        if !self.catalog_writer.ahead().jobs.values().any(|job| job.running) {
+        let catalog = self.catalog_writer.ahead();
+        if !catalog.jobs.values().any(|job| job.running) {
             return SLOW_BEAT;
         }
-        let spaced = Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND;
+        let mut spaced = Duration::from_secs(self.names.len() as u64) / BEATS_PER_SECOND;
+        if catalog.nodes.len() > Topology::CROWD_NODES {
+            let busy = catalog.assignments.len().min(self.names.len());
+            spaced = spaced.max(Duration::from_secs(busy as u64) / CROWD_BEATS_PER_SECOND);
+        }
         let slowed = now.saturating_sub(self.busy_at) / SLOWING_DIVISOR;
         spaced.max(slowed).clamp(BEAT, SLOW_BEAT)
     }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tagline_metadata::WorkerId;
+use tagline_metadata::protocol::SLOW_BEAT;
 
 use super::heartbeat_timeout::{self, HeartbeatTimeout};
 
@@ -135,7 +136,7 @@ impl Liveness {
         self.doubt_self(now);
         // Workers that are all known to be late can also all be silent for longer, by chance.
         let silence = (self.patience() / 4).clamp(WITNESS, 2 * WITNESS);
-        (self.heard_at, self.deaf_at) = (now, now + interval + silence);
+        (self.heard_at, self.deaf_at) = (now, now + interval.min(SLOW_BEAT) + silence);
         let watch = self.workers.entry(id).or_insert(Watch::awaited(now));
         let lateness = now.saturating_sub(watch.expected.max(self.excused_until));
         let arrival = match watch.standing {

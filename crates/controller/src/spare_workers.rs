@@ -26,13 +26,23 @@ impl Spares {
     }
 
     /// Notes a spare's beat, and gives the time until its next, if so many workers are up.
-    pub fn interval(&mut self, now: Duration, id: WorkerId, workers_up: usize) -> Duration {
+    /// Where the `longest` is over [`SLOW_BEAT`], spares expect it, and so need not be slowed by degrees.
+    pub fn interval(
+        &mut self,
+        now: Duration,
+        id: WorkerId,
+        workers_up: usize,
+        longest: Duration,
+    ) -> Duration {
         let since = *self.0.entry(id).or_insert(now);
-        if workers_up < self.0.len() + MIN_QUICK_WORKERS {
-            self.0.insert(id, now);
-            return Duration::ZERO;
+        let is_needed = workers_up < self.0.len() + MIN_QUICK_WORKERS;
+        match (is_needed, longest > SLOW_BEAT) {
+            (true, true) => drop(self.0.remove(&id)),
+            (true, false) => drop(self.0.insert(id, now)),
+            (false, true) => return longest,
+            (false, false) => return longest.min((now - since) / SLOWING_DIVISOR),
         }
-        SLOW_BEAT.min((now - since) / SLOWING_DIVISOR)
+        Duration::ZERO
     }
 
     /// Says whether the worker was a spare.

@@ -11,9 +11,10 @@
 //!
 //! Large tasks that have lost their worker, and have no standby, are an exception. Events wait while
 //! their state is read, so they are spread over all workers, and move to their leader's machine later.
+//! If that machine is idle, one of them goes there at once.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tagline_log::ShardId;
@@ -279,7 +280,7 @@ impl Placer {
     ) {
         // Tasks that have a reason to be somewhere choose first.
         let mut free = Vec::new();
-        let mut heirs = Vec::from_iter(pool.lightest_first()).into_iter().cycle();
+        let mut heirs = VecDeque::from_iter(pool.lightest_first());
         for anywhere in [false, true] {
             free = Vec::from_iter((0..seats.len()).filter(|&at| seats[at].worker.is_none()));
             for seat in seats.iter_mut().filter(|seat| seat.worker.is_none()) {
@@ -288,10 +289,15 @@ impl Placer {
                 // The cause of a hang may be in its worker.
                 let is_culprit = scene.hung.get(&seat.task) == Some(&true);
                 let shunned = is_culprit.then(|| scene.catalog.assignments[&seat.task].worker);
+                let mut next_heir = || {
+                    let idle = near.best(seat, pool).filter(|&it| pool.load(it) == 0);
+                    let at = heirs.iter().position(|&it| Some(it) == idle).unwrap_or(0);
+                    heirs.remove(at).inspect(|&heir| heirs.push_back(heir))
+                };
                 let chosen = standbys
                     .min_by_key(|&it| (!scene.follows(it, seat.task), pool.load(it)))
                     .or_else(|| shunned.and_then(|id| pool.lightest_first().find(|&it| it != id)))
-                    .or_else(|| seat.is_large.then(|| heirs.next())?)
+                    .or_else(|| seat.is_large.then(&mut next_heir)?)
                     .or_else(|| near.best(seat, pool))
                     .or_else(|| pool.lightest_first().next().filter(|_| anywhere));
                 if let Some(worker) = chosen {

@@ -55,6 +55,12 @@ impl Topology {
         control.is_some_and(|place| place.holders().any(|it| it == node)) && !self.leads_data(node)
     }
 
+    /// The control shard's replicas that are [crowded](Self::is_crowded).
+    pub fn crowded_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let replicas = self.shards.get(&ShardId::CONTROL).into_iter().flat_map(|it| &it.replicas);
+        replicas.copied().filter(|&node| self.is_crowded(node))
+    }
+
     /// Whether `node` is the preferred leader of a data shard.
     pub fn leads_data(&self, node: NodeId) -> bool {
         let mut data = self.shards.iter().filter(|it| *it.0 != ShardId::CONTROL);

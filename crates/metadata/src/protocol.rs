@@ -238,8 +238,18 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     tagline_log::format::decode(bytes).ok()
 }
 
-/// The longest time between a worker's beats.
+/// The longest time between the beats of a worker that runs a task.
 pub const SLOW_BEAT: Duration = Duration::from_millis(500);
+/// The longest time between any worker's beats.
+pub const SLOWEST_BEAT: Duration = Duration::from_secs(4);
+
+/// The longest that a node keeps the beat of a worker that runs no task, among so many machines.
+/// A worker from before format 23 would take anything over [`SLOW_BEAT`] for a lost controller.
+pub fn spare_beat(machines: usize, format: u32) -> Duration {
+    const PER_MACHINE: Duration = Duration::from_millis(4);
+    let most = if format >= 23 { SLOWEST_BEAT } else { SLOW_BEAT };
+    (PER_MACHINE * machines as u32).clamp(SLOW_BEAT, most)
+}
 
 /// What a shard keeps of the streams whose limit it shares with others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

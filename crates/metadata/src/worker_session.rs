@@ -7,7 +7,7 @@
 //! A worker that finds the controller slow looks for another, but does not hang up until it has
 //! one. So a closed connection means a dead worker, and a slow node is not dialled by a thousand.
 //! In a [crowd](tagline_log::Topology::is_crowd), it keeps a connection ready to the next controller's node,
-//! calls on the other replicas one after another, and gets the topology elsewhere.
+//! which tells it of an election. It calls on the other replicas one after another, and on further nodes only after those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::pause_probe::PauseProbe;
-use crate::protocol::{MAX_REQUEST_BYTES, SLOW_BEAT, decode, encode};
+use crate::protocol::{MAX_REQUEST_BYTES, SLOW_BEAT, SLOWEST_BEAT, decode, encode, spare_beat};
 use crate::{
     AssignedTask, AssignedTasks, HandoverStep, Hang, JobId, Phase, Reply, Request, TaskId,
     TaskReport, Worker, WorkerHeartbeat,
@@ -29,8 +29,8 @@ use crate::{
 
 /// A search begins when the controller has kept a beat for this much longer than the last.
 const OVERDUE: Duration = Duration::from_millis(220);
-/// A node that has kept a beat for this long is gone or very slow.
-const STALE: Duration = Duration::from_secs(1);
+/// A node that has kept a beat for this much longer than any node should is gone or very slow.
+const STALE_MARGIN: Duration = Duration::from_millis(500);
 /// The pause before a node that gave no useful answer is called on again.
 const SEARCH_PAUSE: Duration = Duration::from_millis(50);
 /// How often a search goes beyond the control shard's replicas.
@@ -41,7 +41,7 @@ const LOST: Duration = Duration::from_secs(2);
 const WIDENING_PER_NODE: Duration = Duration::from_millis(4);
 /// And a worker is lost only after this long for each node, since it then has every replica send the topology.
 const LOST_PER_NODE: Duration = Duration::from_millis(20);
-/// The next controller's node is asked something this often. A session closes what it has not used for 5 s.
+/// The next controller's node is pinged this often. A session closes what it has not used for 5 s.
 const READY_PAUSE: Duration = Duration::from_secs(4);
 /// The least time between two requests for the controller's topology.
 const REFRESH_PAUSE: Duration = Duration::from_secs(1);
@@ -85,6 +85,8 @@ pub struct WorkerSession {
     /// When a beat last had such news.
     busy_at: Duration,
     pauses: PauseProbe,
+    /// In a crowd, the node that the session last took for the control shard's leader.
+    presumed_leader: Option<NodeId>,
     /// The node that last answered as the controller.
     controller: Option<NodeId>,
     /// The same even if it is slow, unless the connection has broken since.
@@ -134,6 +136,7 @@ impl WorkerSession {
             has_progress: false,
             busy_at: now,
             pauses: PauseProbe::default(),
+            presumed_leader: None,
             controller: None,
             connected: None,
             reconnections: None,
@@ -264,7 +267,7 @@ impl WorkerSession {
             Some(Reply::Noted) if is_searching => self.controller = Some(node),
             Some(Reply::Noted) => {
                 self.controller = Some(node);
-                self.pace = SLOW_BEAT.min(now - sent_at);
+                self.pace = SLOWEST_BEAT.min(now - sent_at);
             }
             Some(Reply::Duties { version, duties }) => {
                 self.controller = Some(node);
@@ -282,9 +285,10 @@ impl WorkerSession {
     pub fn poll(&mut self, now: Duration, session: &mut Session) -> Duration {
         let is_busy = !self.reports.is_empty() && now < self.busy_at + IDLE_AFTER;
         let probe_at = self.pauses.poll(now, is_busy);
+        let ready_at = self.watch_successor(now, session);
         let alarm = self.controller.and_then(|node| self.keep_in_touch(now, node, session));
         let alarm = alarm.unwrap_or_else(|| self.search(now, session));
-        self.leave_at.into_iter().chain(probe_at).fold(alarm, Duration::min)
+        self.leave_at.into_iter().chain(probe_at).chain(ready_at).fold(alarm, Duration::min)
     }
 
     /// Beats at the controller, and says when its answer is overdue, unless it is already.
@@ -294,9 +298,10 @@ impl WorkerSession {
         node: NodeId,
         session: &mut Session,
     ) -> Option<Duration> {
+        let stale_after = self.spare_beat(session) + STALE_MARGIN;
         if std::mem::take(&mut self.has_new_hang) || self.sent_at(node).is_none() {
             // If one of these is the controller later, it will be on a connection that works.
-            let stale = self.beats.values().filter(|it| now >= it.sent_at + STALE);
+            let stale = self.beats.values().filter(|it| now >= it.sent_at + stale_after);
             stale.for_each(|it| session.hang_up(it.node));
             if session.topology().version < self.topology_version && now >= self.refresh_at {
                 self.refresh_at = now + REFRESH_PAUSE;
@@ -305,27 +310,48 @@ impl WorkerSession {
                 let call = session.linger(informant.unwrap_or(node), NodeQuery::Topology);
                 self.side_calls.insert(call);
             }
-            self.keep_successor_ready(now, node, session);
             self.review_missed_nodes(node, session);
             self.beat(now, node, session);
         }
-        let overdue_at = self.sent_at(node)? + self.pace + OVERDUE;
+        let pace = self.long_pace(session).unwrap_or(self.pace.min(SLOW_BEAT));
+        let overdue_at = self.sent_at(node)? + pace + OVERDUE;
         if now >= overdue_at {
             // Most often it is only slow, and then the rest of the cluster is best left alone.
             self.begin_search(now);
-            self.wide_search_at = now + STALE;
+            self.wide_search_at = now + stale_after;
         }
         self.controller.and(Some(overdue_at))
     }
 
-    fn keep_successor_ready(&mut self, now: Duration, controller: NodeId, session: &mut Session) {
-        let topology = session.topology();
-        let control = topology.shards.get(&ShardId::CONTROL).filter(|_| topology.is_crowd());
-        let next = control.and_then(|place| place.holders().find(|&node| node != controller));
-        if let Some(next) = next.filter(|_| now >= self.ready_at && self.side_calls.is_empty()) {
-            self.ready_at = now + READY_PAUSE;
-            self.side_calls.insert(session.linger(next, NodeQuery::Status));
+    fn spare_beat(&self, session: &Session) -> Duration {
+        spare_beat(session.topology().nodes.len(), self.duties.format)
+    }
+
+    /// How long any controller will keep its beat, if it is a spare among so many that this is over [`SLOW_BEAT`].
+    fn long_pace(&self, session: &Session) -> Option<Duration> {
+        let is_spare = self.duties.tasks.values().all(|duty| *duty == AssignedTask::Standby);
+        let least = self.spare_beat(session);
+        (is_spare && least > SLOW_BEAT).then(|| self.pace.max(least))
+    }
+
+    /// In a crowd, keeps a connection to the next controller's node, and begins a search when that announces
+    /// its election. A spare would otherwise notice it seconds later. Says when to look again.
+    fn watch_successor(&mut self, now: Duration, session: &mut Session) -> Option<Duration> {
+        let controller = self.controller.filter(|_| session.topology().is_crowd())?;
+        let leader = session.leader(ShardId::CONTROL);
+        let was = std::mem::replace(&mut self.presumed_leader, leader);
+        if was.is_some() && leader.is_some() && ![was, Some(controller)].contains(&leader) {
+            self.begin_search(now);
+            return None;
         }
+        if now >= self.ready_at {
+            self.ready_at = now + READY_PAUSE;
+            let mut replicas = session.topology().shards.get(&ShardId::CONTROL)?.holders();
+            let next = replicas.find(|&node| node != controller && !session.is_suspect(node));
+            drop(replicas);
+            next.into_iter().for_each(|next| session.ping(next));
+        }
+        Some(self.ready_at)
     }
 
     /// Watches the nodes that tasks have missed, so that it can still tell of them once the tasks
@@ -363,8 +389,10 @@ impl WorkerSession {
         }
         let (began, failed) = *self.search.get_or_insert((now, None));
         let step = WIDENING_PER_NODE * topology.nodes.len() as u32;
-        let called = 1 + (now - began).div_duration_f64(step) as usize;
+        let began = began + self.long_pace(session).unwrap_or_default();
+        let called = 1 + now.saturating_sub(began).div_duration_f64(step) as usize;
         replicas.retain(|&node| Some(node) != failed);
+        replicas.sort_by_key(|&node| session.is_suspect(node));
         let widens_at = (called < replicas.len()).then_some(began + step * called as u32);
         replicas.truncate(called);
         replicas.extend(failed);
@@ -384,7 +412,7 @@ impl WorkerSession {
         }
         let (candidates, widens_at) = self.candidates(now, session);
         let mut nodes = BTreeSet::from_iter(candidates);
-        if now >= self.wide_search_at {
+        if widens_at.is_none() && now >= self.wide_search_at {
             self.wide_search_at = now + WIDE_SEARCH_PAUSE;
             if let Some(node) = self.next_node(session).filter(|&it| self.sent_at(it).is_none()) {
                 self.side_calls.insert(session.linger(node, NodeQuery::Topology));
@@ -393,7 +421,7 @@ impl WorkerSession {
         }
         nodes.retain(|&node| self.sent_at(node).is_none());
         if nodes.is_empty() {
-            return self.wide_search_at.min(widens_at.unwrap_or(Duration::MAX));
+            return widens_at.unwrap_or(self.wide_search_at);
         }
         nodes.into_iter().for_each(|node| self.beat(now, node, session));
         self.search_at = now + SEARCH_PAUSE;

@@ -36,6 +36,8 @@ pub(super) struct CatalogLog {
     rollback_check: RollbackCheck,
     /// The policies that shards have yet to answer.
     policies: JoinSet<(ShardId, Result<Answer, Failure>)>,
+    /// No policy is sent before this. A new controller has one for every shard, and a crowd's has more urgent work.
+    policies_at: Instant,
     epoch: Instant,
 }
 
@@ -71,6 +73,7 @@ impl CatalogLog {
                 controller.note_election(elected_at);
                 controller.offer_decoy_key(rand::random());
                 later.iter().for_each(|it| controller.adopt_milestones(it));
+                let called_by = Instant::now() + super::spread(&client).await.unwrap_or_default();
                 return Self {
                     controller,
                     client,
@@ -78,9 +81,10 @@ impl CatalogLog {
                     unsaved: VecDeque::new(),
                     last_snapshot: run.map_or(Stamp::ZERO, |run| run.snapshot),
                     mover: Mover::default(),
-                    recall: Redial::new(),
+                    recall: Redial::new(called_by),
                     rollback_check,
                     policies: JoinSet::new(),
+                    policies_at: called_by,
                     epoch,
                 };
             }
@@ -93,7 +97,9 @@ impl CatalogLog {
     pub async fn flush(&mut self) {
         self.mover.follow(&self.client, self.controller.catalog());
         self.recall.poll(&self.client, &self.controller);
-        while let Some((shard, policy)) = self.controller.poll_policy() {
+        while Instant::now() >= self.policies_at
+            && let Some((shard, policy)) = self.controller.poll_policy()
+        {
             let outcome = self.client.call(shard, Command::Enforce(policy.into()));
             self.policies.spawn(async move { (shard, outcome.await) });
         }

@@ -216,13 +216,15 @@ async fn beat(
     was_heard: Arc<AtomicBool>,
 ) {
     let (mut controller, mut last, mut offers) = (None, None, commit_points::Offers::default());
+    // The leads that a controller has last been told of, and when.
+    let mut noted = None;
     wait_for_turn(admin.client()).await;
     loop {
         let interval = NodeHeartbeat::interval(catalog.borrow().nodes.len());
         last.take_if(|(sent_at, _): &mut (Instant, _)| sent_at.elapsed() >= interval);
         let memory_bytes = node.memory_bytes.filter(|_| catalog.borrow().format() >= 22);
         let node = Node { memory_bytes, ..node.clone() };
-        leading.mark_unchanged();
+        let leads = leading.borrow_and_update().clone();
         let known = controller;
         let sent = send_beat(&admin, &mut controller, &mut last, &mut offers, id, &node);
         let is_noted = tokio::select! {
@@ -230,8 +232,9 @@ async fn beat(
             reply = sent => reply == Some(Reply::Noted),
             _ = timeout(BEAT, replaced(admin.client(), known)) => false,
         };
-        is_in_touch.send_replace(is_noted);
         if is_noted {
+            is_in_touch.send_replace(true);
+            noted = Some((leads, Instant::now()));
             was_heard.store(true, Ordering::Relaxed);
             if let Ok(Err(_stopped)) = timeout(BEAT, leading.changed()).await {
                 return;
@@ -239,8 +242,19 @@ async fn beat(
             continue;
         }
         (controller, last) = (None, None);
+        // A crowd's nodes would all ask their peers for the catalog, during each failover.
+        let spread = spread(admin.client()).await.unwrap_or_default();
+        if noted.as_ref().is_none_or(|(_, at)| at.elapsed() >= spread) {
+            is_in_touch.send_replace(false);
+        }
         sleep(RETRY_PAUSE).await;
-        wait_for_turn(admin.client()).await;
+        let has_news = |leads: &_| noted.as_ref().is_some_and(|it| it.0 != *leads);
+        let turn = spread.mul_f32(rand::random_range(0.25..1.0));
+        if spread.is_zero() || timeout(turn, leading.wait_for(has_news)).await.is_err() {
+            continue;
+        }
+        // It has news, and goes first. But there may be no controller for a long time.
+        sleep(noted.as_ref().map_or(turn, |(_, at)| turn.min(at.elapsed() / 8))).await;
     }
 }
 
@@ -251,7 +265,7 @@ async fn wait_for_turn(client: &Client) {
     }
 }
 
-/// The longest that a node waits for its turn, if it is of a crowd.
+/// The longest that a node waits for its turn, if it is of a crowd. A new controller puts off its own calls for as long.
 async fn spread(client: &Client) -> Option<Duration> {
     let topology = client.topology().await;
     topology.is_crowd().then(|| SPREAD_PER_NODE * topology.nodes.len() as u32)

@@ -26,9 +26,9 @@ pub(super) struct Redial {
 }
 
 impl Redial {
-    /// Nodes that can find a new controller by themselves do so within the first period.
-    pub fn new() -> Self {
-        Self { due: Instant::now() + PERIOD, turn: 0 }
+    /// Nodes that can find a new controller by themselves do so within a period of `called_by`.
+    pub fn new(called_by: Instant) -> Self {
+        Self { due: called_by + PERIOD, turn: 0 }
     }
 
     pub fn poll(&mut self, client: &Client, controller: &Controller) {

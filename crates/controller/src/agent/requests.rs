@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, Fuse};
 use tagline_log::{Client, Failure, NodeId, ShardId, Traffic};
 use tagline_metadata::protocol::{
     JobLatency, MAX_REQUEST_BYTES, NodeHeartbeat, RecentWorkers, Reply, Request, WorkerHeartbeat,
-    decode, encode,
+    decode, encode, spare_beat,
 };
 use tagline_metadata::{Catalog, SchemaRequest, SurveyRequest, Viewer};
 use tagline_node::ConnectionId;
@@ -29,10 +29,8 @@ use super::{Leading, offer, redial};
 use crate::retention::Sizes;
 use crate::{Asker, TICK};
 
-/// How long a beat shows that its worker is up.
-const SIGHTING: Duration = Duration::from_secs(1);
-/// How long a node that is not the controller keeps the beat of a worker that is looking for one.
-const PARKING: Duration = Duration::from_millis(500);
+/// A beat shows that its worker is up until the next is this late at the least.
+const SIGHTING_MARGIN: Duration = Duration::from_millis(500);
 /// How long a node that has begun to beat may take to answer at its own address.
 const CALL_BACK: Duration = Duration::from_secs(5);
 const MAX_SIGHTINGS: usize = 20_000;
@@ -335,7 +333,8 @@ impl RequestHandler {
 
     fn sightings(&mut self) -> RecentWorkers {
         self.notice_hangups();
-        self.sightings.retain(|_, (at, ..)| at.elapsed() < SIGHTING);
+        let counts_for = self.longest_beat() + SIGHTING_MARGIN;
+        self.sightings.retain(|_, (at, ..)| at.elapsed() < counts_for);
         let aged = |(at, _, beat): &(Instant, _, WorkerHeartbeat)| {
             (beat.clone(), at.elapsed().as_millis() as u64)
         };
@@ -349,12 +348,19 @@ impl RequestHandler {
         }
     }
 
+    /// The longest that a node keeps a beat. One that is not the controller keeps each for so long, in case it becomes that.
+    fn longest_beat(&self) -> Duration {
+        let catalog = self.catalogs.live.borrow();
+        spare_beat(catalog.nodes.len(), catalog.format())
+    }
+
     fn tick(&mut self) {
         self.notice_hangups();
         if let Some(catalog_log) = &mut self.catalog_log {
             catalog_log.controller.handle_tick(self.epoch.elapsed());
         }
-        while let Some((_, asker, _)) = self.parked.pop_front_if(|it| it.0.elapsed() > PARKING) {
+        let parking = self.longest_beat();
+        while let Some((_, asker, _)) = self.parked.pop_front_if(|it| it.0.elapsed() > parking) {
             self.reply(asker, &Reply::NotController);
         }
     }

@@ -6,7 +6,7 @@ use tagline_log::{Client, ShardId};
 use tagline_metadata::Catalog;
 use tagline_metadata::ticker::{PERIOD, Ticker};
 use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Leading;
 
@@ -25,6 +25,9 @@ pub(super) async fn keep_time(
 }
 
 async fn run(client: &Client, catalog: &watch::Receiver<Catalog>) {
+    if let Some(spread) = super::spread(client).await {
+        sleep(spread).await;
+    }
     let (mut ticker, mut calls) = (Ticker::default(), FuturesUnordered::new());
     let mut periods = interval(PERIOD);
     periods.set_missed_tick_behavior(MissedTickBehavior::Delay);

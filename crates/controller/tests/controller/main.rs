@@ -1,5 +1,6 @@
 //! The controller's decisions, with no sockets and no real time.
 
+mod crowds;
 mod disconnected_workers;
 mod edits;
 mod hangs;

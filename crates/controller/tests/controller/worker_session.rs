@@ -8,7 +8,8 @@ use tagline_log::protocol::{self as log, NodeQuery, Request, RequestId, Response
 use tagline_log::{NodeId, Session, ShardId, TICK, Topology, Transmit};
 use tagline_metadata::protocol::{self, Reply, WorkerHeartbeat, decode, encode};
 use tagline_metadata::{
-    AssignedTask, Catalog, Edit, HandoverReport, HandoverStep, TaskReport, Worker, WorkerSession,
+    AssignedTask, AssignedTasks, Catalog, Edit, HandoverReport, HandoverStep, TaskReport, Worker,
+    WorkerSession,
 };
 
 use crate::world::{World, millis};
@@ -131,6 +132,23 @@ fn in_a_crowd_a_worker_calls_on_the_next_controller_first_and_on_the_other_repli
         let asked = Vec::from_iter(replicas.iter().filter(|it| caller.beats.contains_key(it)));
         assert_eq!(asked, Vec::from_iter(&replicas[..called]));
     }
+}
+
+#[test]
+fn in_a_crowd_a_spare_waits_quietly_for_seconds_but_calls_as_soon_as_it_hears_of_an_election() {
+    let mut caller = Caller::among(500, 100);
+    let next = caller.session.topology().shards[&ShardId::CONTROL].replicas[1];
+    caller.session.handle_response(next, Response::Pong);
+    let duties = AssignedTasks { format: 23, ..AssignedTasks::default() };
+    caller.run(10);
+    caller.answer(NODES[0], &Reply::Duties { version: 1, duties });
+    caller.run(2100);
+    assert_eq!((caller.pings, caller.beats.len()), (1, 1));
+    caller.session.handle_response(next, Response::Leading(ShardId::CONTROL));
+    caller.run(10);
+    assert!(caller.beats.keys().eq(&[NODES[0], next]));
+    caller.run(5000);
+    assert_eq!(caller.beats.len(), 3, "no node is called beyond the control shard");
 }
 
 #[test]

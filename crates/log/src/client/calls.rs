@@ -108,6 +108,11 @@ impl Session {
         call
     }
 
+    /// Pings `node`, which then keeps the session's [leaders](Session::leader) up to date with those that it becomes.
+    pub fn ping(&mut self, node: NodeId) {
+        self.router.ping(node);
+    }
+
     /// Sends a [`Request::PauseAge`] to every node, since leaders change and partitions move.
     pub fn pause_age(&mut self, spaces: &[u32]) {
         for node in Vec::from_iter(self.topology().nodes.keys().copied()) {

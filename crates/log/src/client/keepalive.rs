@@ -23,6 +23,8 @@ const RESPITE_TICKS: u32 = 30;
 /// The same for a node whose owner keeps a question. The ping shows whether its machine has
 /// forgotten the connection.
 const HELD_PING_TICKS: u32 = 70;
+/// The same if it is [crowded](crate::Topology::is_crowded), and so keeps questions for seconds.
+const CROWDED_HELD_PING_TICKS: u32 = 450;
 /// A node that only feeds reads may be silent for so many times its usual silence.
 const SILENCE_FACTOR: u32 = 4;
 /// With each message, the usual silence shrinks by one part in this many, unless that one was late.
@@ -271,16 +273,17 @@ impl NodeKeepalive {
     /// For how long it may be silent before it is pinged.
     fn allowance(&self) -> Option<u32> {
         let short = if self.has_respite { RESPITE_TICKS } else { PING_TICKS };
+        let held = if self.is_crowded { CROWDED_HELD_PING_TICKS } else { HELD_PING_TICKS };
         if self.is_suspect && self.is_idle() {
             Some(short + self.backoff_ticks)
         } else if self.is_suspect || self.answers > 0 {
             Some(short)
         } else if !self.feeds.is_empty() {
             let usual = SILENCE_FACTOR.saturating_mul(self.usual_silence_ticks);
-            let most = if self.held.is_empty() { KEEPALIVE_TICKS } else { HELD_PING_TICKS };
+            let most = if self.held.is_empty() { KEEPALIVE_TICKS } else { held };
             Some(usual.clamp(short, most))
         } else if !self.held.is_empty() {
-            Some(HELD_PING_TICKS)
+            Some(held)
         } else {
             self.is_candidate.then_some(KEEPALIVE_TICKS)
         }

@@ -33,7 +33,7 @@ impl Router {
     pub fn new(topology: Topology) -> Self {
         let (leaders, links, outbox) = Default::default();
         Self {
-            crowded: crowded_nodes(&topology),
+            crowded: topology.crowded_nodes().collect(),
             topology,
             rival: None,
             strangers: BTreeMap::new(),
@@ -101,7 +101,7 @@ impl Router {
         let is_gone = |shard| !topology.shards.contains_key(shard);
         self.shards_lost += self.topology.shards.keys().filter(|&it| is_gone(it)).count() as u64;
         self.strangers.clear();
-        self.crowded = crowded_nodes(topology);
+        self.crowded = topology.crowded_nodes().collect();
         self.leaders.retain(|shard, _| topology.shards.contains_key(shard));
         self.links.retain(|node, link| !link.is_idle() || topology.nodes.contains_key(node));
         (self.topology, self.rival, self.are_candidates_stale) = (topology.clone(), None, true);
@@ -314,18 +314,21 @@ impl Router {
     }
 
     /// A new leader tells those who have subscribed or pinged at its node. So a connection is kept
-    /// to every node that could take the lead from one that feeds us.
+    /// to every node that could take the lead from one that feeds us. In a crowd one is made in each tick,
+    /// since a task that takes over has hundreds to make, and those that feed it must come first.
     fn review_candidates(&mut self) {
         let shards = self.links.values().flat_map(NodeKeepalive::feeds);
         let places = shards.filter_map(|shard| self.topology.shards.get(&shard));
         let candidates: BTreeSet<_> = places.flat_map(|place| place.holders()).collect();
         candidates.iter().for_each(|&node| _ = self.links.entry(node).or_default());
         let feeding_nodes = self.links.values().filter(|it| it.feeds().next().is_some()).count();
+        let is_crowd = self.topology.is_crowd();
         for (&node, link) in &mut self.links {
             if self.watches_feeds_closely {
                 link.watch_closely(feeding_nodes);
             }
-            if link.set_candidate(candidates.contains(&node)) {
+            if !self.are_candidates_stale && link.set_candidate(candidates.contains(&node)) {
+                self.are_candidates_stale = is_crowd;
                 self.outbox.push_back(Transmit::Send(node, Request::Ping));
             }
         }
@@ -334,10 +337,6 @@ impl Router {
 
 fn control_replicas(topology: &Topology) -> impl Iterator<Item = NodeId> {
     topology.shards.get(&ShardId::CONTROL).into_iter().flat_map(|it| it.replicas.iter().copied())
-}
-
-fn crowded_nodes(topology: &Topology) -> Vec<NodeId> {
-    control_replicas(topology).filter(|&node| topology.is_crowded(node)).collect()
 }
 
 fn holds_for_most_of_control(topology: &Topology, holds: impl Fn(NodeId) -> bool) -> bool {
@@ -402,6 +401,22 @@ mod tests {
             (1..).find(|_| router.tick().contains(&node))
         });
         assert_eq!(given_up_at, [Some(212), Some(32)]);
+    }
+
+    #[test]
+    fn in_a_crowd_the_followers_of_a_readers_shards_are_dialled_one_in_each_tick() {
+        for (nodes, expected) in [(5, [2, 0, 0]), (100, [1, 1, 0])] {
+            let mut topology = topology(1, 2);
+            topology.nodes.extend((1..=nodes).map(|id| (NodeId(id), String::new())));
+            let mut router = Router::new(topology);
+            router.open_as(NodeId(1), Expectation::Feed(Some(ShardId(1))), Request::Unsubscribe);
+            router.poll_transmit();
+            let pings = [(); 3].map(|()| {
+                router.tick();
+                std::iter::from_fn(|| router.poll_transmit()).count()
+            });
+            assert_eq!(pings, expected);
+        }
     }
 
     /// A topology of the branch `id`, whose control shard is on three nodes from `first` on.

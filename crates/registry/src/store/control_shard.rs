@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tagline_log::{
     Answer, Client, Cursor, Failure, Order, Position, Query, ReadSpec, Reader, Record, Refusal,
-    ShardId, Stamp, Start, Tag, WriterId, WriterSpec, offset_floor,
+    ShardId, Source, Stamp, Start, Tag, WriterId, WriterSpec, offset_floor,
 };
 use tagline_metadata::{Catalog, ConfirmedCatalog, FollowedRegistry, REGISTRY_FORMAT, Rejection};
 use tokio::sync::{Semaphore, watch};
@@ -90,9 +90,15 @@ impl ControlShard {
         }
     }
 
-    fn reader(&self, after: Stamp, through: Option<Stamp>) -> Reader {
+    fn reader(&self, after: Stamp, through: Option<Stamp>, source: Source) -> Reader {
         let from = Start::After(Cursor::after(Position { stamp: after, shard: HOME }));
-        self.client.reader(ReadSpec { from, through, order: Order::Ahead, ..ReadSpec::new([TAG]) })
+        self.client.reader(ReadSpec {
+            from,
+            through,
+            source,
+            order: Order::Ahead,
+            ..ReadSpec::new([TAG])
+        })
     }
 }
 
@@ -122,7 +128,8 @@ impl Log for ControlShard {
     }
 
     async fn read(&self, after: Stamp, through: Stamp) -> Result<Vec<Stored>, Failure> {
-        let (mut reader, mut records) = (self.reader(after, Some(through)), Vec::new());
+        let (mut reader, mut records) =
+            (self.reader(after, Some(through), Source::Leader), Vec::new());
         while let Some(batch) = reader.next().await.map_err(|_| Failure::Unknown)? {
             records.extend(
                 batch.slices.into_iter().map(|it| (it.mark.stamp, it.mark.offset, it.data)),
@@ -160,7 +167,10 @@ impl Store<ControlShard> {
     pub async fn follow(self: Arc<Self>) {
         loop {
             if let Ok((contents, _)) = self.catch_up().await {
-                let mut reader = self.log.reader(contents.stamp, None);
+                // A crowd that read from the leader would all call on the next one as it is elected.
+                let is_crowd = self.log.client.topology().await.is_crowd();
+                let source = if is_crowd { Source::Crowd(rand::random()) } else { Source::Leader };
+                let mut reader = self.log.reader(contents.stamp, None, source);
                 let next = loop {
                     match reader.next().await {
                         Ok(Some(batch)) if batch.slices.is_empty() => {}
