@@ -124,6 +124,11 @@ impl<S: ChargeFlag> Held<S> {
         self.charged.note_delay(second - ts / 1000);
     }
 
+    /// The second that was noted, unless it has been charged since.
+    pub fn logged_second(&self, ts: Time) -> Option<Second> {
+        self.charged.delay().map(|delay| delay + ts / 1000)
+    }
+
     /// Notes the second of another copy if that was logged sooner, and says so. A forwarded copy can arrive after later ones.
     pub fn note_copy(&mut self, second: Second, ts: Time) -> bool {
         let is_sooner = self.charged.delay().is_some_and(|delay| second - ts / 1000 < delay);

@@ -140,13 +140,14 @@ impl<V: Version> Join<V> {
         if novelty == Novelty::TooOld {
             return self.waiting.note_impression(id, self.click_times(expiry), true);
         }
+        let second = self.second(out).and_then(|it| self.first_second(&key, (it, ts), &earlier));
         // Rule 1: an id that is used again without end keeps its first.
         if earlier.is_some_and(|old| old.expiry != expiry) && !self.held.archive_now(&key) {
             return;
         }
         let Impression { advertiser, cpc, steady, .. } = impression;
         let mut held = Held::new(&advertiser, cpc, novelty == Novelty::Seen, carried);
-        self.second(out).inspect(|&second| held.note_logged(second, ts));
+        second.inspect(|&second| held.note_logged(second, ts));
         if self.waiting.has_any(id) {
             held = self.match_waiting(id, (held, expiry), steady, out);
         }
@@ -384,6 +385,7 @@ impl<V: Version> Process for Join<V> {
         match event {
             Either::Left(_) if ts <= self.latest_repeat() || self.held.is_archivable(&key) => {
                 self.prefetch_novelty(&key, ts);
+                self.prefetch_copies(&key, ts);
             }
             Either::Left(_) => {}
             Either::Right(_) => self.prefetch_click(&key, ts),

@@ -11,6 +11,7 @@ use tagline_stream::{Budget, JobSpec, Memory, Rehearsal, RescaleSpec, Scheduler,
 
 use crate::formats::{NOW, column};
 use crate::pages::Pages;
+use crate::placement::heartbeats;
 
 const PARTITIONS: u32 = 4;
 const SECOND: Duration = Duration::from_secs(1);
@@ -68,6 +69,25 @@ fn an_impression_that_is_sent_again_does_not_date_the_charge_of_its_forwarded_co
     ids.iter().for_each(|id| job.send("impressions", id, &pair(id, id, 1000)));
     assert_eq!(column(&mut job, "rejects", "error"), [(); 0].map(Value::from));
     assert_eq!(job.take_records("charges").len(), 100);
+}
+
+#[test]
+fn nor_does_it_if_the_first_copy_is_old_or_archived() {
+    for minutes in [71, 600] {
+        let mut job = start(PARTITIONS, 8, 0);
+        let ids = Vec::from_iter((0..50).map(|it| it.to_string()));
+        ids.iter().for_each(|id| job.send("impressions", id, &pair(id, id, 1000)));
+        job.run();
+        heartbeats(&mut job, NOW as i64 + minutes * 60_000);
+        job.pass_age(Duration::from_mins(minutes as u64));
+        job.run();
+        ids.iter().for_each(|id| send_to(&mut job, "clicks", 0, &pair(id, id, 1000)));
+        ids.iter().for_each(|id| send_to(&mut job, "refunds", 0, &refund(id, id, -1000)));
+        job.pass_age(6 * SECOND);
+        ids.iter().for_each(|id| job.send("impressions", id, &pair(id, id, 1000)));
+        assert_eq!(column(&mut job, "rejects", "error"), [(); 0].map(Value::from), "{minutes}");
+        assert_eq!(job.take_records("charges").len(), 100);
+    }
 }
 
 /// Sends the halves of 50 pairs to partition 0 and refunds them. Six seconds later `again` go to their own partitions.

@@ -10,6 +10,7 @@ use tagline_stream::{Novelty, Packed, Time};
 
 use super::Join;
 use crate::held::Held;
+use crate::pending::Second;
 use crate::version::Version;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,6 +80,28 @@ impl<V: Version> Join<V> {
             self.held.replace(key, &repeat.held);
         }
         self.held.replace_archived(key, &found.held, found.expiry);
+    }
+
+    /// Rule 9: the second in which the first copy of an impression was logged, given that of this one. A click finds only the
+    /// last copy, so that must stand for the old ones. One that is older than the job's adjustments has no second.
+    pub(super) fn first_second(
+        &mut self,
+        key: &Packed,
+        (second, ts): (Second, Time),
+        indexed: &Option<Found<V::Charged>>,
+    ) -> Option<Second> {
+        let expiry = self.expiry(ts);
+        let archived = self.held.get_archived(key, expiry..=expiry);
+        let indexed = indexed.iter().filter(|it| it.expiry == expiry).map(|it| &it.held);
+        let copies = indexed.chain(archived.iter().map(|it| &it.0));
+        copies.map(|it| it.logged_second(ts)).fold(Some(second), Ord::min)
+    }
+
+    /// Asks for the pages that [`Join::first_second`] needs.
+    pub(super) fn prefetch_copies(&mut self, key: &Packed, ts: Time) {
+        if self.has_adjustments {
+            self.held.prefetch_archived(key, self.expiry(ts)..=self.expiry(ts));
+        }
     }
 
     /// Rule 1: the expiries of the impressions that match a click with this `ts`.
