@@ -16,6 +16,9 @@ and could take the charged copy out of the index just before the uncharged one a
 **What was not done.** To write moved entries straight into segments would have the receiver stop committing until a segment is saved. To share the old segments among the new partitions would give each the directory of all.
 The archive of charges is not read for a young impression, since every click would then wait for the log. A young impression's mark is set by every charge that counts for it.
 
-**Test.** `billing/tests/model/moves.rs` uses ids again and checks every row, through random moves and crashes, and with a crash at each step of a move that begins at each stage of a segment.
+**Test.** `billing/tests/model/moves.rs` uses ids again and checks every row, through random moves and crashes, and with a crash at each step of a move that begins at each step of writing a segment: about 1,100 runs, each against the model that a run without a move also meets.
+
+Bugs were planted in the fixed code to check that. The random runs caught each of these: moved entries go to the index, a click skips the archive if the index has its id, and a move leaves out three archived entries.
+Both tests caught the old bug, which is all three parts of the fix undone. Undoing the first or the third part, or both, changes no row while the inbox is there, so no test notices that.
 
 **Cost.** Once a task has an archive, each event packs its id once more. A moved archive still takes about eight bytes of memory for each entry, until its blocks are archived again.

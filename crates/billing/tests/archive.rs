@@ -59,7 +59,25 @@ fn the_archive_is_emptied_of_impressions_that_were_never_charged() {
 
 #[test]
 fn either_event_may_come_a_day_after_the_other_and_a_resend_is_recognised_for_a_week() {
+    // Format 22 keeps no margin of charges, so nothing may be left.
+    let spec = JobSpec { partitions: Some(1), ..JobSpec::default() };
+    let mut it = exchange_of(Rehearsal::in_format(22, &[], BILLING, &spec).unwrap());
+    play_a_week(&mut it);
+    assert_eq!(it.job.archive_bytes(), 0);
+
     let mut it = with_defaults(1);
+    play_a_week(&mut it);
+    // The last charges stay until a later one is as old. The archive then has only that.
+    let archived_with = |it: &mut Exchange, id| {
+        assert_eq!(it.pair(id, it.now), "charged");
+        it.pass(8 * DAY);
+        it.pass(HOUR);
+        it.job.archive_bytes()
+    };
+    assert_eq!(archived_with(&mut it, "last"), archived_with(&mut with_defaults(1), "last"));
+}
+
+fn play_a_week(it: &mut Exchange) {
     ["clicked late", "clicked too late"].iter().for_each(|id| it.show(id, START));
     ["shown late", "never shown"].iter().for_each(|id| it.click(id, START));
     assert_eq!(it.pair("resent", START), "charged");
@@ -78,14 +96,6 @@ fn either_event_may_come_a_day_after_the_other_and_a_resend_is_recognised_for_a_
     assert_eq!(it.pair("clicked too late", START), "charged");
     it.pass(8 * DAY);
     it.pass(HOUR);
-    // The last charges stay until a later one is as old. The archive then has only that.
-    let archived_with = |it: &mut Exchange, id| {
-        assert_eq!(it.pair(id, it.now), "charged");
-        it.pass(8 * DAY);
-        it.pass(HOUR);
-        it.job.archive_bytes()
-    };
-    assert_eq!(archived_with(&mut it, "last"), archived_with(&mut with_defaults(1), "last"));
 }
 
 #[test]
@@ -217,7 +227,12 @@ fn full_disks_cost_old_impressions_and_clicks_before_charges_and_nothing_of_the_
 
 #[test]
 fn a_job_of_version_2_keeps_its_hour_until_it_is_told_otherwise() {
-    for (params, lone_rows) in [(&[][..], 1), (&[("grace", "auto")], 0)] {
+    // Impressions are kept beyond that hour as far as the horizon allows, so only a lone click shows it by default.
+    for (params, expected) in [
+        (&[][..], &["charged", "duplicate", "not_seen"][..]),
+        (&[("horizon", "70m")], &["expired"; 3]),
+        (&[("grace", "auto")], &["charged", "duplicate"]),
+    ] {
         let mut it = exchange_of(Rehearsal::new(BILLING_2));
         it.show("unclicked", START);
         assert_eq!(it.pair("charged", START), "charged");
@@ -227,9 +242,7 @@ fn a_job_of_version_2_keeps_its_hour_until_it_is_told_otherwise() {
         it.show("charged", START);
         ["unclicked", "charged", "lone"].iter().for_each(|id| it.click(id, START));
         it.pass(2 * HOUR);
-        let outcomes = it.settle();
-        assert_eq!(outcomes[..2], ["charged", "duplicate"]);
-        assert_eq!(outcomes.len(), 2 + lone_rows, "{outcomes:?}");
+        assert_eq!(it.settle(), expected, "{params:?}");
     }
 }
 

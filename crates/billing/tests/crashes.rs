@@ -11,6 +11,8 @@ use tagline_billing::BILLING;
 use tagline_stream::{JobSpec, Rehearsal};
 
 const PARTITIONS: u32 = 4;
+/// The notes of its progress that each new instance commits are no longer than this, and every row is.
+const NOTE_BYTES: usize = 64;
 
 /// Sends three minutes of traffic, none of it late, calling `between` after each event.
 fn drive(job: &mut Rehearsal, seed: u64, mut between: impl FnMut(&mut Rehearsal)) {
@@ -76,16 +78,33 @@ fn start(tasks: u32, horizon: &str) -> Rehearsal {
 #[test]
 fn crashes_and_the_number_of_tasks_change_no_result() {
     // No impression is left in the end, so the job must come to rest however often it crashes.
-    play("30s", usize::MAX);
+    play("30s", |job| {
+        while (0..4).all(|_| job.step()) {
+            job.crash();
+        }
+    });
 }
 
 #[test]
 fn nor_do_they_while_impressions_are_kept_beyond_the_grace() {
     // Each new instance begins to move those out of its memory, so it never rests between crashes.
-    play("7days", 50);
+    // It is left in peace once ten instances in a row have committed only notes.
+    play("7days", |job| {
+        let last_work = |job: &Rehearsal| {
+            job.stored().filter(|it| it.data.len() > NOTE_BYTES).map(|it| it.mark.stamp).max()
+        };
+        let mut done = None;
+        while done != last_work(job) {
+            done = last_work(job);
+            for _ in 0..10 {
+                (0..4).for_each(|_| _ = job.step());
+                job.crash();
+            }
+        }
+    });
 }
 
-fn play(horizon: &str, most_last_crashes: usize) {
+fn play(horizon: &str, crash_until_done: fn(&mut Rehearsal)) {
     for (seed, tasks) in [(1, 2), (2, 5), (3, 13), (4, 1)] {
         let mut calm = start(3, horizon);
         drive(&mut calm, seed, |_| {});
@@ -98,12 +117,13 @@ fn play(horizon: &str, most_last_crashes: usize) {
             1..15 => _ = job.step(),
             _ => {}
         });
-        for _ in 0..most_last_crashes {
-            if !(0..4).all(|_| stormy.step()) {
-                break;
-            }
-            stormy.crash();
-        }
+        crash_until_done(&mut stormy);
+        let end = stormy.stored().map(|it| it.mark.stamp).max();
+        let later = |job: &Rehearsal| job.stored().filter(|it| Some(it.mark.stamp) > end).count();
+        stormy.run();
+        let with_rows = later(&stormy);
         assert!(results(&mut stormy) == expected, "seed {seed}");
+        // Taking the results removes their slices.
+        assert_eq!(later(&stormy), with_rows, "some rows had to wait until the crashes ended");
     }
 }

@@ -27,14 +27,14 @@ fn notify(exchange: &mut Exchange, fullness: Fullness, notices: usize) {
     }
 }
 
-/// Sends notices until one has cost a charge. The impressions that are kept beyond the grace go before that.
-fn notify_until_forgotten(exchange: &mut Exchange, fullness: Fullness) {
-    let has_forgotten = (0..100).any(|_| {
+/// Sends one notice for each of these times, which must cost just the impression beyond the grace that has it.
+fn give_up_impressions(exchange: &mut Exchange, fullness: Fullness, times: &[i64]) {
+    for &ts in times {
         notify(exchange, fullness, 1);
         let answer: serde_json::Value = exchange.job.ask("impressions", "any").unwrap().unwrap();
-        !answer["reach"]["forgotten_through"].is_null()
-    });
-    assert!(has_forgotten);
+        let reach = serde_json::json!({"dropped_through": ts, "forgotten_through": null});
+        assert_eq!(answer["reach"], reach);
+    }
 }
 
 /// Shows three impressions, five seconds apart. Gives their ids and times.
@@ -50,7 +50,8 @@ fn show_three(exchange: &mut Exchange) -> [(&'static str, i64); 3] {
 fn nearly_full_disks_cost_the_oldest_charges_first_and_none_is_made_twice() {
     let mut exchange = exchange("refuse");
     let pairs = ["a", "b"].map(|id| (id, exchange.now, exchange.pair(id, exchange.now)));
-    notify_until_forgotten(&mut exchange, NearlyFull);
+    give_up_impressions(&mut exchange, NearlyFull, &[pairs[0].1, pairs[1].1]);
+    notify(&mut exchange, NearlyFull, 1);
     let again = pairs.map(|(id, ts, first)| [first, exchange.pair(id, ts)]);
     assert_eq!(again, [["charged", "expired"], ["charged", "duplicate"]]);
 }
@@ -95,7 +96,8 @@ fn under_shorten_unpromised_charges_go_before_any_impression() {
     let mut exchange = exchange("shorten");
     assert_eq!(exchange.pair("old", START), "charged");
     let [(id, ts), ..] = show_three(&mut exchange);
-    notify_until_forgotten(&mut exchange, Full);
+    give_up_impressions(&mut exchange, Full, &[START]);
+    notify(&mut exchange, Full, 1);
     exchange.click(id, ts);
     assert_eq!(exchange.settle(), ["charged"]);
     assert_eq!(exchange.pair("old", START), "expired");

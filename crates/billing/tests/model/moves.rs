@@ -145,9 +145,8 @@ fn so_are_they_through_any_moves_and_crashes() {
     play_side_by_side(0..12, |seed| play(seed, true));
 }
 
-/// Each id has two impressions. A charged copy of the second is due for the archive, which has its uncharged one. So many
-/// steps later the partitioner changes. Says whether the move lasted until the crash.
-fn move_with_crash(steps_before: u32, crash_step: u32) -> bool {
+/// Each id has two impressions. A charged copy of the second is due for the archive, which has its uncharged one.
+fn about_to_archive() -> Market {
     let sizes = Sizes { segment_blocks: 4, ..Sizes::TINY };
     let mut market = Market::new(1, &[], sizes, 0);
     for _ in 0..2 {
@@ -157,6 +156,26 @@ fn move_with_crash(steps_before: u32, crash_step: u32) -> bool {
     (0..20).for_each(|id| market.click(id, 1));
     (40..80).for_each(|id| market.show(id));
     market.pass(YOUNG_STEPS);
+    market
+}
+
+/// The run that never rescales. Gives the number of steps until its last segment is saved.
+fn archive_in_peace() -> u64 {
+    let mut market = about_to_archive();
+    let job = market.cluster.job();
+    let mut sizes = vec![job.archive_bytes()];
+    while job.step() {
+        sizes.push(job.archive_bytes());
+    }
+    let writes = Vec::from_iter((1..sizes.len()).filter(|&at| sizes[at] > sizes[at - 1]));
+    assert!(writes.len() > 2, "the archive grew only at the steps {writes:?}");
+    market.click_all_twice();
+    writes[writes.len() - 1] as u64 + 1
+}
+
+/// The partitioner changes so many steps into that. Says whether the move lasted until the crash.
+fn move_with_crash(steps_before: u64, crash_step: u32) -> bool {
+    let mut market = about_to_archive();
     let job = market.cluster.job();
     (0..steps_before).for_each(|_| _ = job.step());
     job.rescale_with(&partitioned_by(Partitioner::Crc32)).unwrap();
@@ -169,8 +188,8 @@ fn move_with_crash(steps_before: u32, crash_step: u32) -> bool {
 
 #[test]
 fn a_crash_at_any_step_of_a_move_that_begins_at_any_step_of_a_segment_changes_no_outcome() {
-    play_side_by_side(0..8, |seed| {
-        let steps = (0..).take_while(|&step| move_with_crash(5 * seed as u32, step)).count();
+    play_side_by_side(0..archive_in_peace() + 1, |steps_before| {
+        let steps = (0..).take_while(|&step| move_with_crash(steps_before, step)).count();
         assert!(steps > 10, "the move took only {steps} steps");
     });
 }
