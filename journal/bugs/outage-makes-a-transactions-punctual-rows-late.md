@@ -1,14 +1,26 @@
-# An outage makes a transaction's punctual rows late
+# An outage made a transaction's punctual rows late
 
-Open. **Found by** a review of the known issues. The case is [`outage-makes-a-transactions-punctual-rows-late`](../../tests/cases/outage-makes-a-transactions-punctual-rows-late).
+**Found by** a review of the known issues, and listed as KI-109. The case is [`outage-makes-a-transactions-punctual-rows-late`](../../tests/cases/outage-makes-a-transactions-punctual-rows-late).
 
 **How it showed.** All nodes were down for 25 s while a transaction was open. Another producer of the partition got through first, and all 50 committed rows were rejected as late.
 
 **Cause.** A transaction's timeout stops in an outage, but the other producer's record moved the watermark over it.
 
-**A fix that was undone.** A shard noted which tags had an open transaction when it lost over two seconds. Until those transactions ended, the marks of such a tag gave a steady time that left the outage out, and jobs move no watermark beyond that.
-The case held, but those marks told every other reader a false time, which [got covered refunds rejected](outage-with-an-open-transaction-gets-covered-refunds-rejected.md).
+**Fix.** From format 23 on, a shard counts for how long each transaction has been kept waiting (`log/src/shard/transactions/delays.rs`). That is the shard's own outages of a second or more, and any time beyond the
+transaction's timeout, which means that its coordinator's shard is down. The count moves with the partition.
+Until the transaction ends, each slice of the partition, and each tick of a job that reads it, has that count as its *hold*. No record, heartbeat or idle timeout takes a watermark beyond the logged time less the hold.
+The first tick without one lets the watermark catch up, since an abort leaves no record.
+
+The hold shares the two words that a mark has for its leads (`log/src/clock_lead.rs`), so no index, message or backup changes its layout. Only watermarks read it, and every other reader sees true clocks.
+
+**A fix that was undone.** The first one gave such marks a steady time that left the outage out. That told every other reader a false time, which [got covered refunds rejected](outage-with-an-open-transaction-gets-covered-refunds-rejected.md).
 
 **What was rejected.** To abort the transaction breaks the promise that an outage aborts nothing. To refuse the other producers would stop them for a whole timeout if the transaction's producer had died.
+To hold watermarks for every open transaction would delay windows by each producer that dies.
 
-**The lead.** A mark needs a field of its own that caps watermarks, beside true clocks. That changes every index entry, and has not been built. Heartbeats, idle timeouts and moves would have to heed it too.
+**Tests.** The case, `stream/tests/jobs/held_watermarks.rs`, and the three tests of holds in `log/src/shard/transactions/tests/interruptions.rs`.
+
+**Cost.** After an outage, windows close later by its length until the interrupted transactions have ended, which takes a timeout if a producer has died. While a coordinator's shard is down, windows of the partitions that its
+overdue transactions have written stay open. Tasks take records that have a hold one by one. Each replica looks through its open transactions once a second.
+
+**What is left.** While only the coordinator's shard is down, the partition's shard cannot tell that from a slow producer until the timeout has passed. So the lateness must cover the timeout, and not just the transaction's usual length.

@@ -6,6 +6,6 @@
 
 **Cause.** To [hold watermarks back](outage-makes-a-transactions-punctual-rows-late.md), the partition's marks said that the logged time was ahead of the wall clocks by the outage. The ledger does not wait for charges when the log is over 30 s ahead.
 
-**Fix.** That change is undone, so KI-109 is open again. It is the lesser fault, since late rows can be avoided by a longer lateness. To claim that the wall clocks had leapt too would be false as well, and jobs believe a leap after 30 s.
+**Fix.** That change was undone, and a mark now has a hold of its own for watermarks. To claim that the wall clocks had leapt too would be false as well, and jobs believe a leap after 30 s.
 
-**Tests.** The case, and `an_open_transaction_changes_no_clock_in_its_tags_marks_after_an_outage`.
+**Tests.** The case, and `an_outage_holds_a_transactions_tags_until_it_is_published_and_changes_no_clock`.

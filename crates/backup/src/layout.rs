@@ -151,7 +151,7 @@ mod tests {
         logged_ms: 6,
         peak_ms: 5,
         bytes_before: 4,
-        lead: tagline_log::ClockLead { logged_s: 3, wall_s: 2 },
+        lead: tagline_log::ClockLead::from_words([3, 2]),
     };
 
     fn manifest() -> Manifest {

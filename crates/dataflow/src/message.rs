@@ -71,10 +71,18 @@ pub struct WatermarkCap {
     suspect_lead: Time,
     /// No time after this was read off a clock that has leapt along with the nodes'.
     suspect_until: Time,
+    /// See [`ClockLead::hold_s`].
+    pub(crate) hold: Time,
     /// Whether the leap has been taken back, so that it holds for a source that is not steady too.
     pub(crate) is_disproved: bool,
     /// Whether the clocks have kept to the leap for long enough to be believed.
     pub(crate) is_believed: bool,
+}
+
+/// How far a watermark must stay behind the time of this slice, because a transaction has older records to come.
+#[inline]
+pub(crate) fn hold(mark: &SliceMeta) -> Time {
+    1000 * Time::from(mark.lead.hold_s())
 }
 
 impl WatermarkCap {
@@ -86,6 +94,7 @@ impl WatermarkCap {
             wall: logged,
             suspect_lead: 0,
             suspect_until: Time::MAX,
+            hold: 0,
             is_disproved: false,
             is_believed: false,
         }
@@ -97,7 +106,7 @@ impl WatermarkCap {
         if mark.lead == ClockLead::default() {
             return Self::plain(mark.logged_ms as Time);
         }
-        let leads = [mark.lead.logged_s, mark.lead.wall_ahead_s(), mark.lead.wall_behind_s()];
+        let leads = [mark.lead.logged_s(), mark.lead.wall_ahead_s(), mark.lead.wall_behind_s()];
         let [logged_lead, wall_lead, wall_lag] = leads.map(|it| 1000 * Time::from(it));
         let steady = (mark.logged_ms as Time).saturating_sub(logged_lead);
         // The nodes' clocks may have been put right before the producer's.
@@ -113,6 +122,7 @@ impl WatermarkCap {
             wall: steady.saturating_add(wall_lead.min(logged_lead) - wall_lag),
             suspect_lead: wall_lead.max(own_lead),
             suspect_until,
+            hold: hold(mark),
             is_disproved,
             is_believed: false,
         }
@@ -140,6 +150,15 @@ impl<T> Decoded<T> {
     pub(crate) fn time(&self) -> Time {
         let (Self::Event(_, time) | Self::Heartbeat(time)) = *self;
         time
+    }
+
+    /// The most that it counts as, if it was logged at this time under a hold.
+    pub(crate) fn held_time(&self, logged: Time, hold: Time) -> Time {
+        match *self {
+            // The outage does not explain it, so it is ahead on purpose.
+            Self::Heartbeat(time) if time > logged.saturating_add(SHARED_CLOCK_SPREAD_MS) => time,
+            _ => logged.saturating_sub(hold),
+        }
     }
 
     /// The watermark of its partition is at least this once it has been processed.

@@ -7,6 +7,7 @@
 pub mod backup;
 mod catalog_policy;
 pub mod client;
+mod clock_lead;
 mod cluster;
 mod command;
 mod disk_id;
@@ -39,6 +40,7 @@ pub mod varint;
 
 pub use client::discovery::discover;
 pub use client::transport::Transport;
+pub use clock_lead::ClockLead;
 pub use cluster::{DataDirState, Identity};
 
 use std::time::Duration;

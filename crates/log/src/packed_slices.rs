@@ -67,7 +67,8 @@ impl Head {
 
     fn encode(self) -> [u8; FULL_HEAD_BYTES] {
         let SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead } = self.mark;
-        let lead = u64::from(lead.logged_s) | u64::from(lead.wall_s) << 32;
+        let [low, high] = lead.to_words();
+        let lead = u64::from(low) | u64::from(high) << 32;
         let sizes = u64::from(count) | u64::from(self.len) << 32;
         let words =
             [self.tag.to_bits(), stamp.0, offset, logged_ms, peak_ms, bytes_before, sizes, lead];
@@ -84,7 +85,7 @@ impl Head {
                 let [tag, stamp, offset, logged_ms, peak_ms, bytes_before, sizes, lead] =
                     std::array::from_fn(|_| words.get_u64_le());
                 let (stamp, count, len) = (Stamp(stamp), sizes as u32, (sizes >> 32) as u32);
-                let lead = ClockLead { logged_s: lead as u32, wall_s: (lead >> 32) as u32 };
+                let lead = ClockLead::from_words([lead as u32, (lead >> 32) as u32]);
                 let mark =
                     SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
                 Some(Self { tag: Tag::from_bits(tag), mark, len })
@@ -261,7 +262,7 @@ mod tests {
             logged_ms: last.mark.logged_ms.wrapping_add(logged),
             peak_ms: last.mark.peak_ms.wrapping_add(peak),
             lead: if logged > 255 {
-                ClockLead { logged_s: logged as u32, wall_s: peak as u32 }
+                ClockLead::from_words([logged as u32, peak as u32])
             } else if peak == 255 {
                 ClockLead::default()
             } else {
@@ -283,7 +284,7 @@ mod tests {
 
     fn first() -> Slice {
         let (stamp, offset, count, logged_ms, peak_ms, bytes_before) = (Stamp(2), 3, 7, 4, 5, 6);
-        let lead = ClockLead { logged_s: 8, wall_s: 9 };
+        let lead = ClockLead::new(8, 9);
         let mark = SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
         Slice { tag: Tag::from_bits(1), shard: SHARD, mark, data: "x".into() }
     }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, ShardId, Stamp, Tag};
+use crate::{ClockLead, Position, ShardId, Stamp, Tag};
 
 /// One record's bytes for one tag.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,30 +53,8 @@ pub struct SliceMeta {
     pub peak_ms: u64,
     /// The sum of the lengths of all earlier slices, trimmed ones too.
     pub bytes_before: u64,
-    /// How much of the time at the append rests on a leap of the clocks, which may have been wrong.
+    /// How much of the time at the append no watermark should follow yet.
     pub lead: ClockLead,
-}
-
-/// By how many seconds two times were ahead of a shard's *steady time*, which follows a leap of the
-/// clocks only gradually. Both are zero but after a long outage or pause, or a step of the clocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClockLead {
-    /// The logged time's lead.
-    pub logged_s: u32,
-    /// That of the nodes' wall clocks, in two's complement. It is never negative before format 23.
-    pub wall_s: u32,
-}
-
-impl ClockLead {
-    /// By how many seconds the wall clocks were ahead of the steady time, or zero if they were not.
-    pub fn wall_ahead_s(self) -> u32 {
-        self.wall_s.cast_signed().max(0).unsigned_abs()
-    }
-
-    /// By how many they were behind it, as they are after clocks that were ahead have been put right.
-    pub fn wall_behind_s(self) -> u32 {
-        self.wall_s.cast_signed().min(0).unsigned_abs()
-    }
 }
 
 /// What the wall clocks of a shard's nodes showed at one place in its log.

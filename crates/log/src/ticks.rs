@@ -23,6 +23,9 @@ pub struct Tick<B> {
     /// The tags that [`Ticked::is_written_since_restore`] is to be about.
     #[serde(with = "FieldSince::<23>")]
     pub inputs: Vec<Tag>,
+    /// The spaces of the streams whose longest [hold](crate::ClockLead::hold_s) its slice is to have.
+    #[serde(with = "FieldSince::<23>")]
+    pub input_spaces: Vec<u32>,
 }
 
 /// A shard's answer to a [`Tick`].

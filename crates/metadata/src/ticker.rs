@@ -177,8 +177,11 @@ impl Clock {
         (self.round.unanswered, self.rounds) = (shards.len(), self.rounds + 1);
         let is_asking = self.awaits_input != Some(false) && catalog.format() >= 23;
         let asked = Vec::from_iter(inputs().filter(|_| is_asking));
+        let spaces =
+            BTreeSet::from_iter(inputs().map(Tag::space).filter(|_| catalog.format() >= 23));
         for shard in shards {
-            let tick = Tick { inputs: asked.clone(), ..self.tick(job, shard) };
+            let input_spaces = spaces.iter().copied().collect();
+            let tick = Tick { inputs: asked.clone(), input_spaces, ..self.tick(job, shard) };
             let call = |purpose| Call { shard, job: job.id, purpose };
             calls.push_back((call(Purpose::Tick), Command::Tick(tick)));
             if self.rounds % TRIM_ROUNDS == FIRST_TRIM_ROUND {
@@ -198,6 +201,7 @@ impl Clock {
             time_ms: news.map_or(0, |it| it.passed_ms),
             data: news.map(|it| it.encode(&self.round.note)).unwrap_or_default(),
             inputs: Vec::new(),
+            input_spaces: Vec::new(),
         }
     }
 

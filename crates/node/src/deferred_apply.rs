@@ -287,8 +287,8 @@ fn map_payloads<A, B>(commands: Vec<Command<A>>, map: impl Fn(A) -> B) -> Vec<Co
             })
         }
         Command::Publish(items) => Command::Publish(items.into_iter().map(map_item).collect()),
-        Command::Tick(Tick { space, after, time_ms, data, inputs }) => {
-            Command::Tick(Tick { space, after, time_ms, data: map(data), inputs })
+        Command::Tick(Tick { space, after, time_ms, data, inputs, input_spaces }) => {
+            Command::Tick(Tick { space, after, time_ms, data: map(data), inputs, input_spaces })
         }
         Command::Hold(holds) => Command::Hold(holds),
         Command::Trim(trims) => Command::Trim(trims),

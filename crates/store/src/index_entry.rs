@@ -36,15 +36,16 @@ impl IndexEntry {
     #[inline(always)]
     fn fields(&self) -> Fields {
         let SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead } = self.mark;
-        let count = u64::from(count) | u64::from(lead.logged_s) << 32;
-        let len = u64::from(self.place.len) | u64::from(lead.wall_s) << 32;
+        let [low, high] = lead.to_words();
+        let count = u64::from(count) | u64::from(low) << 32;
+        let len = u64::from(self.place.len) | u64::from(high) << 32;
         [stamp.0, offset, count, logged_ms, peak_ms, bytes_before, self.place.address(), len]
     }
 
     #[inline(always)]
     fn from_fields(kind: fn(u32) -> FileName, fields: Fields) -> Self {
         let [stamp, offset, count, logged_ms, peak_ms, bytes_before, address, len] = fields;
-        let lead = ClockLead { logged_s: (count >> 32) as u32, wall_s: (len >> 32) as u32 };
+        let lead = ClockLead::from_words([(count >> 32) as u32, (len >> 32) as u32]);
         let (stamp, count) = (Stamp(stamp), count as u32);
         let mark = SliceMeta { stamp, offset, count, logged_ms, peak_ms, bytes_before, lead };
         Self { mark, place: Place::at(kind, address, len as u32) }

@@ -102,7 +102,10 @@ impl EarliestRead {
         let (catch_up, reads) = self.catch_up.as_mut().expect("it has begun");
         while let Some(awaited) = catch_up.awaited() {
             let taken = match link.session.take(reads[awaited]) {
-                Ok(Some(batch)) => catch_up.handle_batch(awaited, batch),
+                Ok(Some(batch)) => {
+                    task.note_moves(&batch.moves);
+                    catch_up.handle_batch(awaited, batch)
+                }
                 Ok(None) => return Ok(Polled::Pending),
                 Err(error @ ReadError::Trimmed(_)) => {
                     self.restart(link, error);

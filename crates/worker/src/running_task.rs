@@ -87,6 +87,7 @@ impl Reading {
                 Ok(None) => self.is_readable = false,
                 Ok(Some(batch)) => {
                     task.note_gaps(&batch.gaps);
+                    task.note_moves(&batch.moves);
                     self.overlap.confirm(&batch.slices, task)?;
                     return Ok(Some(batch.slices));
                 }

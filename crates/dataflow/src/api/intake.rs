@@ -1,6 +1,6 @@
 //! A source at work in one partition: decoding records, rejecting bad ones, and raising the watermark.
 //!
-//! Records are decoded into [batches](crate::graph::batch). Only those that follow a jump of the clocks, or that
+//! Records are decoded into [batches](crate::graph::batch). Only those that follow a jump of the clocks or an outage, or that
 //! compaction has thinned out, are pushed one by one.
 
 use std::ops::Range;
@@ -79,8 +79,13 @@ impl<T> SourceIntake<T> {
     fn watermark_of(&self, decoded: &Decoded<T>, message: &Message<'_>, cap: WatermarkCap) -> Time {
         let is_capped = (self.is_steady && !(self.is_provisional && cap.is_believed))
             || (cap.is_disproved && !self.is_timed_by_log);
-        let cap = if is_capped { cap } else { WatermarkCap::plain(message.logged) };
-        decoded.watermark(cap, self.lateness)
+        let (hold, logged) = (cap.hold, message.logged);
+        let cap = if is_capped { cap } else { WatermarkCap::plain(logged) };
+        let watermark = decoded.watermark(cap, self.lateness);
+        match hold > 0 && !self.is_timed_by_log {
+            true => watermark.min(decoded.held_time(logged, hold).saturating_sub(self.lateness)),
+            false => watermark,
+        }
     }
 
     fn admit(

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use tagline_state::{Table, Time};
 
-/// A quiet partition may have moved unnoticed. So any shard's tick counts once its own has had none for this
+/// A quiet partition's own shard may give no tick, as while the partition moves. So any shard's tick counts once its own has had none for this
 /// long, but as so much earlier, to allow for the difference between their clocks.
 pub const FOREIGN_TICK_MS: Time = 10_000;
 

@@ -86,7 +86,7 @@ impl HeldSlice {
 }
 
 pub(super) fn steady(mark: &SliceMeta) -> Time {
-    (mark.logged_ms as Time).saturating_sub(1000 * Time::from(mark.lead.logged_s))
+    (mark.logged_ms as Time).saturating_sub(1000 * Time::from(mark.lead.logged_s()))
 }
 
 /// What the nodes' clocks showed, or the steady time if that is later.
@@ -227,6 +227,7 @@ impl ClockJumpCheck {
         &mut self,
         trial: HeldSlice,
         clocks: Option<ShardClocks>,
+        is_holding: bool,
         lanes: &mut Lanes,
         inputs: &mut Inputs,
     ) {
@@ -234,11 +235,10 @@ impl ClockJumpCheck {
             return self.note_disproved(trial, end);
         }
         let wall_ms = clocks.map_or(wall(&trial.mark), |it| it.wall_ms as Time);
-        lanes.lift_provisional_watermarks(
-            trial.shard,
-            wall_ms.saturating_add(TOLERANCE_MS),
-            inputs,
-        );
+        if !is_holding {
+            let limit = wall_ms.saturating_add(TOLERANCE_MS);
+            lanes.lift_provisional_watermarks(trial.shard, limit, inputs);
+        }
         self.note_believed(trial);
     }
 
@@ -358,6 +358,7 @@ impl Task {
             self.clock_jump_check.decide_provisional(
                 trial,
                 clocks,
+                self.catch_up.is_holding(question.shard),
                 &mut self.lanes,
                 &mut self.inputs,
             );
@@ -383,7 +384,7 @@ mod tests {
     /// The mark of a slice that is logged `after_s` into a step, which is undone just then or else stays.
     fn mark(step_s: u32, after_s: u32, is_undone: bool) -> SliceMeta {
         let logged_s = step_s.saturating_sub(after_s);
-        let lead = ClockLead { logged_s, wall_s: if is_undone { 0 } else { logged_s } };
+        let lead = ClockLead::new(logged_s, if is_undone { 0 } else { logged_s as i32 });
         SliceMeta {
             logged_ms: 1000 * u64::from(9000 + step_s + after_s),
             lead,

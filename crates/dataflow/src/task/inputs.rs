@@ -14,6 +14,7 @@ use tagline_state::{Hint, SharedStore, Table, Time};
 
 use super::alignment_backlog::Backlog;
 use super::forwarding::Channel;
+use super::homes::Moves;
 use crate::graph::InputGroup;
 
 /// What a tag is to a task.
@@ -82,6 +83,7 @@ pub(super) struct Inputs {
     pub is_rewound: bool,
     /// The skipped offsets of the partitions that have any. Every read tells of them afresh.
     pub gaps: BTreeMap<Tag, OffsetGaps>,
+    pub moves: Moves,
     /// For the partitions that this instance has started: records below this offset had been deleted.
     pub first_offsets: BTreeMap<Tag, u64>,
 }
@@ -100,6 +102,7 @@ impl Inputs {
             inherited: BTreeMap::new(),
             is_rewound: false,
             gaps,
+            moves: Moves::new(),
             first_offsets: BTreeMap::new(),
         }
     }

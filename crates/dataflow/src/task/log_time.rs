@@ -11,6 +11,7 @@ use super::clock_jump::steady;
 use super::handover::{is_before_first_read, raise_partition};
 use super::inputs::Input;
 use super::operator_chain::settle;
+use super::watermark_catch_up::held_time;
 use super::{Task, TaskError};
 use crate::graph::OperatorContext;
 use crate::graph::idleness::{FOREIGN_TICK_MS, Tick};
@@ -82,8 +83,7 @@ impl Lanes {
                 && clock.is_awaited()
                 && !is_before_first_read(received, tag, tick)
             {
-                let home = inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
-                let time = match home == tick.shard {
+                let time = match inputs.is_from_home(tag, feed, tick) {
                     true => logged_or_steady(tick, is_believed),
                     false => steady(&tick.mark) - FOREIGN_TICK_MS,
                 };
@@ -117,13 +117,14 @@ impl Task {
                 && !is_before_first_read(&mut self.received, tag, tick)
             {
                 let ((reading, note), furthest) = (read_tick(tick)?, self.inputs.furthest(tag));
-                let is_from_home = furthest.map_or(tag.anchor(), |(_, home)| home) == tick.shard;
+                let is_from_home = self.inputs.is_from_home(tag, feed, tick);
                 let follows_log = is_believed && is_from_home && idleness.timeout == 0;
+                let time = logged_or_steady(tick, follows_log);
                 idleness.take(Tick {
                     age: Time::try_from(reading.passed_ms).unwrap_or(Time::MAX),
                     last_birth: self.aging.birth(),
                     next_birth: Time::try_from(reading.bound_ms).unwrap_or(Time::MAX),
-                    time: logged_or_steady(tick, follows_log),
+                    time: if *is_timed_by_log { time } else { time.min(held_time(tick)) },
                     is_from_home,
                     awaits_input: note.awaits_input && !*is_timed_by_log,
                     offset: furthest.map_or(0, |(reached, _)| reached.offset),

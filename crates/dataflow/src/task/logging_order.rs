@@ -3,7 +3,7 @@
 //! An event is sorted by the watermark before it. Records from before a job's start have no ticks between them, so that
 //! would be the time of the partition's last record, however old.
 
-use tagline_log::{ClockLead, Slice};
+use tagline_log::Slice;
 use tagline_state::Time;
 
 use super::Task;
@@ -19,7 +19,7 @@ impl Task {
         let Input::Source { lane, inlet } = input else { return };
         let (graph, mark) = (&self.lanes[lane].graph, &slice.mark);
         if !graph.inlets[inlet].is_in_order_of_logging
-            || mark.lead != ClockLead::default()
+            || mark.lead.has_leap()
             || !graph.span.contains(mark.logged_ms)
         {
             return;
@@ -36,8 +36,8 @@ impl Task {
                 && feed.is_ordered()
                 && graph.inlets[other].is_in_order_of_logging
             {
-                let home = self.inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
-                let slack = if home == slice.shard { 0 } else { FOREIGN_TICK_MS };
+                let is_from_home = self.inputs.is_from_home(tag, feed, slice);
+                let slack = if is_from_home { 0 } else { FOREIGN_TICK_MS };
                 raise_partition(
                     &mut self.received,
                     tag,

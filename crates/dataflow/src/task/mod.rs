@@ -18,6 +18,7 @@ mod delayed_trims;
 mod forwarding;
 mod handover;
 mod holds;
+mod homes;
 mod inherited_positions;
 mod inline_watermarks;
 mod inputs;

@@ -15,7 +15,7 @@ use crate::replay::InputSpan;
 use crate::task::inputs::Inputs;
 use crate::task::lanes::Lanes;
 
-/// A quiet partition may have moved unnoticed. So any shard's tick ends it too, if that is late enough to
+/// A quiet partition's own shard may give no tick, as while the partition moves. So any shard's tick ends it too, if that is late enough to
 /// allow for the difference between their clocks.
 const CLOCK_TOLERANCE_MS: u64 = 60_000;
 
@@ -27,10 +27,9 @@ impl Lanes {
         }
         let ends_all = span.has_ended_by(logged_ms.saturating_sub(CLOCK_TOLERANCE_MS));
         for (&tag, &(its_feed, input)) in &inputs.roles {
-            let home = || inputs.furthest(tag).map_or(tag.anchor(), |(_, home)| home);
             if let Input::Source { lane, inlet } = input
                 && its_feed == feed
-                && (ends_all || home() == tick.shard)
+                && (ends_all || inputs.is_from_home(tag, feed, tick))
             {
                 self[lane].graph.inlets[inlet].clock.raise(Time::MAX);
                 self[lane].wake = Some(Duration::ZERO);

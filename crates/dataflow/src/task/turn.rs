@@ -180,6 +180,7 @@ impl Task {
         }
         let (_, input) = self.inputs.roles[&tag];
         let is_source = matches!(input, Input::Source { .. });
+        self.catch_up.note_hold(slice);
         let here = self.inputs.position(tag, shard);
         let reached = here.or_else(|| Some(is_source.then(|| self.inputs.furthest(tag))??.0));
         let start = match reached {

@@ -3,16 +3,21 @@
 //! A task learns of the shard's steady time only from records. When none come, it lets the watermark
 //! rise at the speed of real time, up to where it would be without the cap. The steady time runs about
 //! that fast at least, so this lets no leap of the clocks through.
+//!
+//! Any source's watermark is also held back while a slice has a [hold](tagline_log::ClockLead::hold_s). Only the log
+//! can say when that ends, so such a watermark follows the ticks of its shard instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tagline_log::{ShardId, Tag};
+use tagline_log::{ShardId, Slice, Tag};
 use tagline_state::Time;
 
 use super::Task;
+use super::clock_jump::steady;
 use super::inputs::{Input, InputPosition};
 use crate::graph::InputGroup;
+use crate::message::hold;
 use crate::task::inputs::Inputs;
 use crate::task::lanes::Lanes;
 use crate::watermark::millis;
@@ -27,6 +32,26 @@ pub(super) struct CatchUp {
     changelog_end: u64,
     /// How far each partition whose watermark was held back had been processed then.
     offsets: BTreeMap<Tag, u64>,
+    /// The shards on which a slice has had a hold, and no tick has ended that.
+    holding: BTreeSet<ShardId>,
+}
+
+impl CatchUp {
+    pub fn is_holding(&self, shard: ShardId) -> bool {
+        self.holding.contains(&shard)
+    }
+
+    #[inline]
+    pub fn note_hold(&mut self, slice: &Slice) {
+        if slice.mark.lead.hold_s() > 0 {
+            self.holding.insert(slice.shard);
+        }
+    }
+}
+
+/// The logged time of a tick, less its hold.
+pub(super) fn held_time(tick: &Slice) -> Time {
+    (tick.mark.logged_ms as Time).saturating_sub(hold(&tick.mark))
 }
 
 /// A partition whose watermark is held back.
@@ -79,6 +104,28 @@ impl Lanes {
 }
 
 impl Task {
+    /// Lets the watermarks that a hold has kept back rise as far as a record in the place of this tick could take them.
+    pub(super) fn follow_hold(&mut self, feed: InputGroup, tick: &Slice) {
+        self.catch_up.note_hold(tick);
+        if self.catch_up.holding.is_empty() {
+            return;
+        }
+        let time = steady(&tick.mark).min(held_time(tick));
+        for held in self.lanes.held_back_watermarks(&self.inputs) {
+            if held.feed == feed
+                && self.catch_up.is_holding(held.shard)
+                && tick.mark.stamp > held.reached.stamp
+                && self.inputs.is_from_home(held.tag, feed, tick)
+            {
+                let lateness = self.lanes[held.lane].graph.inlets[held.inlet].lateness;
+                self.lanes.lift(held, |_| time.saturating_sub(lateness), &mut self.inputs);
+            }
+        }
+        if hold(&tick.mark) == 0 {
+            self.catch_up.holding.remove(&tick.shard);
+        }
+    }
+
     /// Tells it the time, about once a second, and says whether it needs a turn for that.
     pub fn pass_time(&mut self, now: Duration) -> bool {
         let last_look = self.catch_up.last_look.replace(now).unwrap_or(now);
@@ -94,7 +141,7 @@ impl Task {
             self.catch_up.offsets.insert(tag, reached.offset);
             let is_quiet = before.get(&tag) == Some(&reached.offset)
                 && self.inputs.queues[&feed].iter().all(|slice| slice.tag != tag);
-            if may_rise && is_quiet {
+            if may_rise && is_quiet && !self.catch_up.is_holding(held.shard) {
                 self.lanes.lift(
                     held,
                     |watermark| watermark.saturating_add(millis(elapsed)),

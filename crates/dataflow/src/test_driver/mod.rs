@@ -234,7 +234,13 @@ impl Rehearsal {
     /// Sets the seconds of the [`ClockLead`], for the records that are sent from now on.
     #[doc(hidden)]
     pub fn set_clock_lead(&mut self, logged_s: u32, wall_s: u32) {
-        self.lead = ClockLead { logged_s, wall_s };
+        self.lead = ClockLead::new(logged_s, wall_s.cast_signed());
+    }
+
+    /// Gives the records and ticks from now on this [hold](ClockLead::hold_s), and no lead.
+    #[doc(hidden)]
+    pub fn set_hold(&mut self, hold_s: u32) {
+        self.lead = ClockLead::default().with_hold(hold_s);
     }
 
     /// Adds a JSON record to the partition where Kafka's Java client would put `key`.

@@ -82,7 +82,7 @@ impl Rehearsal {
     }
 
     pub(super) fn clocks(&self) -> ShardClocks {
-        let lead_s = Time::from(self.lead.wall_ahead_s()) - Time::from(self.lead.logged_s);
+        let lead_s = Time::from(self.lead.wall_ahead_s()) - Time::from(self.lead.logged_s());
         let wall_ms = self.logged.saturating_add(1000 * lead_s) as u64;
         ShardClocks { wall_ms, last_stamp: self.stamp }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::moved_tags::MovedTags;
 use super::read_window::ReadWindow;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
-use crate::{Cursor, NodeId, OffsetGaps, ShardId, Slice, Stamp, Tag};
+use crate::{Cursor, Moved, NodeId, OffsetGaps, ShardId, Slice, Stamp, Tag};
 
 /// A subscription must fit in one request, and takes at most 20 bytes for each tag.
 const MAX_READ_TAGS: usize = 800_000;
@@ -113,6 +113,9 @@ pub struct Batch {
     pub ended: bool,
     /// News of skipped offsets. A read tells of each gap no later than the slice that follows it.
     pub gaps: Vec<(Tag, OffsetGaps)>,
+    /// News of its tags' moves. A read tells of each no later than the next slice of the shard that was left, and an
+    /// ordered read no later than any slice with a higher stamp.
+    pub moves: Vec<Moved>,
 }
 
 /// Why a read cannot go on.
@@ -324,7 +327,8 @@ impl Merge {
         }
         self.given = self.frontier();
         let gaps = Vec::from_iter(std::mem::take(&mut self.gaps));
-        Ok(Some(Batch { slices, frontier: self.given, ended, gaps }))
+        let moves = self.trails.take_news();
+        Ok(Some(Batch { slices, frontier: self.given, ended, gaps, moves }))
     }
 
     /// Credit to give back, once there is enough to be worth a message.

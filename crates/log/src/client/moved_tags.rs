@@ -19,6 +19,8 @@ pub(super) struct MovedTags {
     homes: BTreeMap<ShardId, Home>,
     /// The moves that are counted in `homes`, by the shard that was left.
     known: BTreeSet<(Tag, ShardId)>,
+    /// Those of which the reader has not been told.
+    news: Vec<Moved>,
     /// For a read from the oldest slices: the tags of which it has had any.
     begun: Option<FxHashSet<Tag>>,
     /// A later home has trimmed the tag through this stamp.
@@ -54,6 +56,7 @@ impl MovedTags {
 
     pub fn follow(&mut self, from: ShardId, moved: Moved) {
         if self.known.insert((moved.tag, from)) {
+            self.news.push(moved);
             let entered = self.homes.entry(moved.to).or_default();
             entered.tags += 1;
             entered.moves.push((moved.stamp, 1));
@@ -61,6 +64,10 @@ impl MovedTags {
             left.moves.push((moved.stamp, -1));
             (left.tags, left.last_seal) = (left.tags - 1, left.last_seal.max(Some(moved.stamp)));
         }
+    }
+
+    pub fn take_news(&mut self) -> Vec<Moved> {
+        std::mem::take(&mut self.news)
     }
 
     /// Whether a shard that has come to `frontier` has no more for the read, until a tag moves

@@ -186,14 +186,14 @@ impl Clock {
 
     /// How far the logged time and the wall clocks are ahead of the steady time, as a shard of this format stores it.
     pub fn lead(&self, format: u32) -> ClockLead {
-        let seconds = |lead_ns: u64| u32::try_from(lead_ns / SECOND_NS).unwrap_or(u32::MAX);
-        let logged_s = seconds(self.logged_ns.saturating_sub(self.steady_ns));
+        let seconds = |lead_ns: u64| i32::try_from(lead_ns / SECOND_NS).unwrap_or(i32::MAX);
+        let logged_s = seconds(self.logged_ns.saturating_sub(self.steady_ns)).cast_unsigned();
         let ahead_s = seconds(self.wall_lead_ns);
         if format < SIGNED_LEAD_FORMAT || self.doubted_ns.is_some() || self.wall_ns == 0 {
-            return ClockLead { logged_s, wall_s: ahead_s };
+            return ClockLead::new(logged_s, ahead_s);
         }
         let behind_s = seconds(self.steady_ns.saturating_sub(self.wall_ns));
-        ClockLead { logged_s, wall_s: ahead_s.wrapping_sub(behind_s) }
+        ClockLead::new(logged_s, ahead_s - behind_s)
     }
 
     /// What an operator should be told of the clocks.

@@ -260,7 +260,11 @@ impl ShardState {
         proposal: Proposal<&'a [u8]>,
         mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
+        let before = transactions::Times::of(&self.clock);
         self.clock.advance(proposal.clock, self.format);
+        if self.format >= 23 {
+            self.transactions.pass(before, transactions::Times::of(&self.clock));
+        }
         self.has_proposal_in_term = true;
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
@@ -428,18 +432,18 @@ impl ShardState {
         Ok(first)
     }
 
-    /// Adds a slice to the record that has the last stamp.
+    /// Adds a slice with this [hold](crate::ClockLead::hold_s) to the record that has the last stamp.
     #[inline(always)]
     fn store<'a>(
         &mut self,
-        tag: Tag,
+        (tag, hold_s): (Tag, u32),
         count: u32,
         declared_ms: u64,
         data: &'a [u8],
         effects: &mut Effects<'a>,
     ) -> SliceMeta {
-        let (stamp, logged_ms, lead) =
-            (self.last_stamp, self.clock.logged_ms(), self.clock.lead(self.format));
+        let (stamp, logged_ms) = (self.last_stamp, self.clock.logged_ms());
+        let lead = self.clock.lead(self.format).with_hold(hold_s);
         let mark = SliceMeta {
             stamp,
             count,

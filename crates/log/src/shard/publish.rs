@@ -134,7 +134,8 @@ impl ShardState {
         if self.tags.last_stamp(item.tag) == self.last_stamp {
             self.begin_record();
         }
-        let mark = self.store(item.tag, item.count, item.time_ms, item.data, effects);
+        let hold_s = self.transactions.hold_s(item.tag);
+        let mark = self.store((item.tag, hold_s), item.count, item.time_ms, item.data, effects);
         Published { offset: mark.offset, logged_ms: mark.logged_ms }
     }
 

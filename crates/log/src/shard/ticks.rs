@@ -18,7 +18,8 @@ impl ShardState {
         let stamp = self.next_stamp();
         if !tick.data.is_empty() {
             self.counters.records += 1;
-            self.store(tag, 1, tick.time_ms, tick.data, effects);
+            let hold_s = self.transactions.longest_hold_s(&tick.input_spaces, &self.tags);
+            self.store((tag, hold_s), 1, tick.time_ms, tick.data, effects);
         }
         let peak_ms = self.tags.describe(tag, self.shard).last.map_or(0, |last| last.peak_ms);
         let last_stamp = |&tag: &Tag| self.tags.describe(tag, self.shard).last.map(|it| it.stamp);

@@ -1,18 +1,11 @@
 //! A job with a plain source, whose only record for a while was written by clocks that had leapt.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
+use tagline_log::{Answer, Command, Query};
+use tagline_sim::{Stop, ms};
+use tagline_stream::{Definition, Job, Sink, Source, Time};
 
-use tagline_batch::BatchBuilder;
-use tagline_log::{
-    Answer, CallId, Command, Event, Operation, PublishItem, Query, Session, ShardId, Tag,
-};
-use tagline_metadata::{AssignedTask, AssignedTasks, Catalog, Edit, Settings};
-use tagline_sim::{ClientId, Program, Shape, Stop, ms};
-use tagline_stream::{Definition, Job, JobSpec, Sink, Source, Time, Worker};
-
-use crate::harness::{NODES, Stage};
+use crate::harness::NODES;
+use crate::job_scene::Scene;
 
 const LATE: Definition = Definition::new("late", late_events);
 const MINUTE_MS: i64 = 60_000;
@@ -24,61 +17,10 @@ fn late_events(job: &mut Job) {
     late.write(Sink::json("late"));
 }
 
-/// A worker, whose session the test makes calls on too.
-struct Process {
-    session: Session,
-    worker: Worker,
-    news: Option<AssignedTasks>,
-    answers: BTreeMap<CallId, Answer>,
-}
-
-impl Program for Process {
-    fn session(&mut self) -> &mut Session {
-        &mut self.session
-    }
-
-    fn advance(&mut self, now: Duration, _: bool) -> bool {
-        if let Some(duties) = self.news.take() {
-            self.worker.assign(&mut self.session, &duties);
-        }
-        while let Some(event) = self.session.poll_event() {
-            self.worker.handle_event(now, &mut self.session, &event);
-            if let Event::Answered { call, result: Ok(answer) } = event {
-                self.answers.insert(call, answer);
-            }
-        }
-        self.worker.work(now, &mut self.session) || self.session.has_events()
-    }
-}
-
-struct Scene {
-    stage: Stage,
-    job: Arc<tagline_metadata::Job>,
-    process: ClientId<Process>,
-    claim: u64,
-    /// The true time at which the clocks leapt.
-    start: Time,
-}
-
 impl Scene {
     /// The nodes have booted with their clocks ahead, and the task waits at an event by those clocks.
     fn new(leap_ms: i64, is_input_remote: bool) -> Self {
-        let mut stage = Stage::new(Shape { nodes: 3, shards: 3, replicas: 3 }, None);
-        let mut catalog = Catalog::founded("simulated", stage.topology(), Settings::default());
-        let spec = JobSpec { partitions: Some(1), ..JobSpec::default() };
-        let mut plan = LATE.plan(&spec, &catalog).unwrap();
-        let is_other = |shard: &ShardId| *shard != plan.tasks[0].home;
-        let other = catalog.data_shards().into_iter().find(is_other).unwrap();
-        for stream in plan.streams.iter_mut().filter(|it| it.name == "events" && is_input_remote) {
-            stream.homes[0] = other;
-        }
-        let start =
-            Edit::StartJob { plan, input_retention: None, keeps_standbys: false, reprocess: false };
-        catalog.judge(&start).unwrap().iter().for_each(|change| catalog.apply(change));
-        let job = catalog.jobs.values().next().unwrap().clone();
-        let process = Self::launch(&mut stage);
-        let mut scene = Self { stage, job, process, claim: 0, start: 0 };
-        scene.start = scene.logged_time();
+        let mut scene = Self::unassigned(LATE, is_input_remote);
         NODES[..3].iter().for_each(|&node| scene.stage.stop(node, Stop::PowerCut));
         scene.set_clocks(leap_ms);
         NODES[..3].iter().for_each(|&node| scene.stage.start(node).unwrap());
@@ -89,66 +31,8 @@ impl Scene {
         scene
     }
 
-    fn launch(stage: &mut Stage) -> ClientId<Process> {
-        stage.launch(|topology, seed| Process {
-            session: Session::new(topology, seed),
-            worker: Worker::new(&[LATE]),
-            news: None,
-            answers: BTreeMap::new(),
-        })
-    }
-
-    /// It takes two claims, since a task doubts one that is older than its news of the boot.
-    fn assign(&mut self) {
-        for _ in 0..2 {
-            self.claim += 1;
-            let tasks =
-                self.job.tasks().map(|(task, _)| (task, AssignedTask::Run { claim: self.claim }));
-            let (tasks, jobs) = (tasks.collect(), [(self.job.id, self.job.clone())].into());
-            let duties = AssignedTasks {
-                tasks,
-                jobs,
-                asked_at: self.stage.now(),
-                ..AssignedTasks::default()
-            };
-            self.stage.client(self.process).news = Some(duties);
-            self.stage.run_for(ms(1000));
-        }
-    }
-
-    fn take_over(&mut self) {
-        self.stage.kill(self.process);
-        self.process = Self::launch(&mut self.stage);
-        self.assign();
-    }
-
     fn set_clocks(&mut self, error_ms: i64) {
         NODES[..3].iter().for_each(|&node| self.stage.set_clock(node, error_ms));
-    }
-
-    fn tag(&self, stream: &str) -> Tag {
-        self.job.tag(stream, 0).unwrap()
-    }
-
-    fn call(&mut self, stream: &str, operation: impl Into<Operation>) -> Answer {
-        let (process, shard) = (self.process, self.tag(stream).anchor());
-        let call = self.stage.client(process).session.call(shard, operation);
-        self.stage.wait_for("an answer", |it| it.client(process).answers.contains_key(&call));
-        self.stage.client(process).answers[&call].clone()
-    }
-
-    fn logged_time(&mut self) -> Time {
-        let Answer::Time(time) = self.call("events", Query::Time) else { panic!("no time") };
-        time as Time
-    }
-
-    fn send(&mut self, time: Time) {
-        let (mut batch, mut data) = (BatchBuilder::default(), Vec::new());
-        batch.push(time, None, Some(time.to_string().as_bytes()));
-        batch.finish(None, &mut data);
-        let item = PublishItem::new(self.tag("events"), 1, None, data.into());
-        let answer = self.call("events", Command::Publish(vec![item]));
-        assert!(matches!(&answer, Answer::Published(it) if it[0].is_ok()), "{answer:?}");
     }
 
     /// Whether an event of a minute after the start is late, if none comes during the task's wait.

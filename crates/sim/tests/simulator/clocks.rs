@@ -60,7 +60,7 @@ impl Stage {
     fn leads_in_minutes(&mut self, records: usize) -> Vec<[u32; 2]> {
         let read = self.read(ReadSpec::new([ORDERS]));
         self.wait_for("the records", |it| it.history.borrow()[read].slices().count() == records);
-        let leads = |it: &Slice| [it.mark.lead.logged_s, it.mark.lead.wall_ahead_s()];
+        let leads = |it: &Slice| [it.mark.lead.logged_s(), it.mark.lead.wall_ahead_s()];
         self.history.borrow()[read].slices().map(|it| leads(it).map(|s| s.div_ceil(60))).collect()
     }
 

@@ -21,6 +21,7 @@ fn tick(stage: &mut Stage, time_ms: u64) -> Ticked {
         time_ms,
         data: "tick".into(),
         inputs: Vec::new(),
+        input_spaces: Vec::new(),
     };
     let Answer::Ticked(ticked) = call(stage, Command::Tick(tick)) else {
         panic!("the tick was not taken");

@@ -12,6 +12,7 @@ mod fingerprints;
 mod forwarding;
 mod grace;
 mod growing;
+mod held_watermarks;
 mod hidden_types;
 mod history;
 mod hot_keys;

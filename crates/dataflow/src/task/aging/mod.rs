@@ -255,6 +255,7 @@ impl Task {
             return Ok(false);
         }
         self.time_quiet_partitions(feed, tick)?;
+        self.follow_hold(feed, tick);
         let notice = self.aging.ticks.take(feed, tick)?;
         self.aging.tick_times.insert(feed, tick.mark.logged_ms as Time);
         self.lanes.end_quiet_partitions(feed, tick, &self.inputs);

@@ -86,7 +86,7 @@ fn accepting_clocks_that_are_not_in_doubt_does_not_set_the_logged_time_back() {
 
 /// The leads of the logged time and of the wall clocks, in minutes.
 fn leads(clock: &Clock) -> [u32; 2] {
-    [clock.lead(FORMAT).logged_s, clock.lead(FORMAT).wall_ahead_s()]
+    [clock.lead(FORMAT).logged_s(), clock.lead(FORMAT).wall_ahead_s()]
         .map(|seconds| seconds.div_ceil(60))
 }
 
@@ -180,7 +180,7 @@ fn a_record_says_how_far_corrected_clocks_are_behind_the_steady_time() {
     let steady_s = clock.steady_ns / SECOND_NS;
     assert!(steady_s > (START + 5) * 60);
     assert_eq!(steady_s - u64::from(clock.lead(FORMAT).wall_behind_s()), (START + 4) * 60);
-    assert_eq!([clock.lead(FORMAT).wall_ahead_s(), clock.lead(22).wall_s], [0, 0]);
+    assert_eq!([clock.lead(FORMAT).wall_ahead_s(), clock.lead(22).to_words()[1]], [0, 0]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A shard's part in [transactions](crate::transaction): the names whose home it is, and its slots.
 
 mod apply;
+mod delays;
 mod names;
 mod numbering;
 mod slot;
@@ -18,9 +19,11 @@ use crate::transaction::{
     NameState, Overdue, OverdueReason, Phase, SlotFilter, SlotState, StagedTag, TransactionId,
 };
 use crate::{ShardId, SliceRange, Spaces, Tag};
+use delays::Interval;
 use names::Names;
 use slots::Slots;
 
+pub(super) use delays::Times;
 pub(super) use slots::MovedSlot;
 pub use unpublished::UnpublishedCommit;
 
@@ -87,6 +90,23 @@ impl Transactions {
     /// How much would be stored if all its slots were published.
     pub fn staged_bytes(&self) -> u64 {
         self.slots.bytes()
+    }
+
+    /// Takes note of the time between two proposals.
+    #[inline]
+    pub(super) fn pass(&mut self, from: Times, to: Times) {
+        Interval::between(from, to).into_iter().for_each(|it| self.slots.pass(it));
+    }
+
+    /// The [hold](crate::ClockLead::hold_s) of a tag's next slice.
+    #[inline]
+    pub(super) fn hold_s(&self, tag: Tag) -> u32 {
+        self.slots.delays().of_tag_s(tag)
+    }
+
+    /// The longest hold of the tags in these spaces that are on this shard.
+    pub(super) fn longest_hold_s(&self, spaces: &[u32], tags: &Tags) -> u32 {
+        self.slots.delays().longest_s(|it| spaces.contains(&it.space()) && tags.moved(it).is_none())
     }
 
     pub(super) fn may_publish_to(&self, spaces: &Spaces, tags: &Tags) -> bool {

@@ -45,6 +45,9 @@ pub(super) struct Share {
     /// It stays empty if the first batch was staged before format 23. The table of producers then judges them all.
     #[serde(with = "FieldSince::<23>")]
     pub numbering: Numbering,
+    /// For how long [outages](super::delays) have kept it waiting.
+    #[serde(with = "FieldSince::<23>")]
+    pub delay_ms: u64,
 }
 
 impl Share {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::delays::{Delays, Interval};
 use super::numbering::Numbering;
 use super::slot::{Share, Slot, SlotPhase};
 use super::{OWNERS_PER_SHARD, SETTLER_PATIENCE_MS};
@@ -13,7 +14,7 @@ use crate::transaction::{
     Producer, STAGING_SPACE, SlotFilter, SlotHeader, StagedBatch, StagedTag, TransactionId,
     TransactionRefusal,
 };
-use crate::{Refusal, ShardId, Spaces, Stamp, Tag};
+use crate::{FieldSince, Refusal, ShardId, Spaces, Stamp, Tag};
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Slots {
@@ -23,6 +24,8 @@ pub(super) struct Slots {
     free: BTreeSet<u32>,
     /// The sum over all slots.
     usage: Usage,
+    #[serde(with = "FieldSince::<23>")]
+    delays: Delays,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -201,7 +204,9 @@ impl Slots {
     ) -> Option<T> {
         let slot = self.slots.get_mut(&id)?;
         let before = Usage::of([&*slot]);
+        self.delays.remove(id, slot);
         let outcome = change(slot);
+        self.delays.add(id, slot);
         let after = Usage::of([&*slot]);
         self.usage.tags = self.usage.tags + after.tags - before.tags;
         self.usage.bytes = self.usage.bytes.wrapping_add(after.bytes).wrapping_sub(before.bytes);
@@ -210,6 +215,21 @@ impl Slots {
             self.slots.remove(&id);
         }
         Some(outcome)
+    }
+
+    pub fn delays(&self) -> &Delays {
+        &self.delays
+    }
+
+    /// Adds to each share the part of this time for which it has been kept waiting.
+    pub fn pass(&mut self, interval: Interval) {
+        let delays = self.iter().map(|(id, slot)| (id, interval.delay_ms(slot)));
+        for (id, delay_ms) in Vec::from_iter(delays.filter(|it| it.1 > 0)) {
+            self.update(id, |slot| {
+                let shares = slot.shares.values_mut();
+                shares.for_each(|it| it.delay_ms = it.delay_ms.saturating_add(delay_ms));
+            });
+        }
     }
 
     pub fn overdue(&self, now_ms: u64) -> impl Iterator<Item = Overdue> {
@@ -285,7 +305,10 @@ impl Slots {
         let tag = |index: u32| Tag::local(shard, STAGING_SPACE, index.min(Tag::MAX_INDEX));
         let used = self.slots.values().map(|slot| slot.staging);
         let all = BTreeSet::from_iter(used.chain(self.free.iter().copied().map(tag)));
+        let mut delays = Delays::default();
+        self.iter().for_each(|(id, slot)| delays.add(id, slot));
         self.usage == Usage::of(self.slots.values())
+            && self.delays == delays
             && all.into_iter().eq((0..(self.len() + self.free.len()) as u32).map(tag))
             && self.slots.values().flat_map(|slot| slot.shares.values()).all(Share::is_sound)
     }

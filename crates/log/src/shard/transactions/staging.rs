@@ -103,7 +103,7 @@ impl ShardState {
         let batch = StagedBatch::parse(slice).expect("the command was vetted");
         self.begin_record();
         let (staging, staged_before) = self.transactions.slots.stage(id, batch, self.last_stamp);
-        let logged_ms = self.store(staging, 1, 0, slice, effects).logged_ms;
+        let logged_ms = self.store((staging, 0), 1, 0, slice, effects).logged_ms;
         Published { offset: self.tags.end_offset(batch.tag) + staged_before, logged_ms }
     }
 }

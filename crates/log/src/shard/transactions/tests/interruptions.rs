@@ -207,21 +207,6 @@ fn a_slot_whose_batches_were_given_up_still_ends() {
 }
 
 #[test]
-fn an_open_transaction_changes_no_clock_in_its_tags_marks_after_an_outage() {
-    let mut shard = Shard::with_slot(&[A]);
-    shard.wall_ms += 25_000;
-    let clock = ClockReading { wall_ns: shard.wall_ms * 1_000_000, ..ClockReading::default() };
-    let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, Vec::new());
-    shard.state.apply(Proposal { floor, ceiling, clock, commands }, |_, _| {});
-    shard.stage(A, 0, "a").unwrap();
-    shard.wait(3000);
-    for tag in [A, B] {
-        shard.send(Command::Publish(vec![PublishItem::new(tag, 1, None, "p".into())])).unwrap();
-        assert_eq!(shard.slices.last().unwrap().1.lead, crate::ClockLead::default());
-    }
-}
-
-#[test]
 fn what_a_restore_would_still_publish_is_listed_from_the_decision_until_it_is_published() {
     let left = |shard: &Shard| {
         let snapshot = crate::backup::ShardSnapshot::decode(&format::encode(&shard.state), HERE);
@@ -238,4 +223,65 @@ fn what_a_restore_would_still_publish_is_listed_from_the_decision_until_it_is_pu
     assert_eq!(left(&shard), [(A, 2)]);
     shard.publish(FIRST);
     assert_eq!(left(&shard), []);
+}
+
+/// Lets time pass without a leader.
+fn have_outage(shard: &mut Shard, ms: u64) {
+    shard.wall_ms += ms;
+    let clock = ClockReading { wall_ns: shard.wall_ms * 1_000_000, ..ClockReading::default() };
+    let (floor, ceiling, commands) = (Stamp::ZERO, Stamp::ZERO, Vec::new());
+    shard.state.apply(Proposal { floor, ceiling, clock, commands }, |_, _| {});
+}
+
+/// The hold of a plain producer's next slice, which must give true clocks.
+fn hold_s(shard: &mut Shard, tag: Tag) -> u32 {
+    shard.send(Command::Publish(vec![PublishItem::new(tag, 1, None, "p".into())])).unwrap();
+    let lead = shard.slices.last().unwrap().1.lead;
+    assert_eq!([lead.logged_s(), lead.wall_ahead_s(), lead.wall_behind_s()], [0; 3]);
+    lead.hold_s()
+}
+
+#[test]
+fn an_outage_holds_a_transactions_tags_until_it_is_published_and_changes_no_clock() {
+    for (format, held_s) in [(22, 0), (FORMAT, 25)] {
+        let mut shard = Shard::with_slot(&[A]);
+        shard.state.format = format;
+        have_outage(&mut shard, 25_000);
+        shard.stage(A, 0, "a").unwrap();
+        shard.wait(3000);
+        assert_eq!([A, B].map(|tag| hold_s(&mut shard, tag)), [held_s, 0]);
+        shard.publish(FIRST);
+        assert_eq!(hold_s(&mut shard, A), 0);
+    }
+}
+
+#[test]
+fn a_slot_that_outlasts_its_timeout_holds_its_tags_where_they_were_then() {
+    let mut shard = Shard::with_slot(&[A]);
+    shard.wait(TIMEOUT_MS.into());
+    assert_eq!(hold_s(&mut shard, A), 0);
+    shard.wait(40_000);
+    have_outage(&mut shard, 5_000);
+    assert_eq!(hold_s(&mut shard, A), 45);
+}
+
+#[test]
+fn a_hold_moves_with_its_tag_and_is_in_the_ticks_of_the_jobs_that_read_it() {
+    let (mut old, mut new) = (Shard::with_slot(&[A]), Shard::new(THERE));
+    have_outage(&mut old, 25_000);
+    new.wait(25_000);
+    let tick_hold_s = |shard: &mut Shard, input: Tag| {
+        let (inputs, input_spaces) = (Vec::new(), vec![input.space()]);
+        let (after, data) = (Stamp::ZERO, "tick".into());
+        let tick = crate::Tick { space: 200, after, time_ms: 0, data, inputs, input_spaces };
+        shard.run(Command::Tick(tick)).unwrap();
+        shard.slices.last().unwrap().1.lead.hold_s()
+    };
+    assert_eq!([A, B].map(|input| tick_hold_s(&mut old, input)), [25, 0]);
+    let handover = seal(&mut old, &mut new, A);
+    new.run(Command::Adopt(handover)).unwrap();
+    assert_eq!(
+        [tick_hold_s(&mut old, A), tick_hold_s(&mut new, A), hold_s(&mut new, A)],
+        [0, 25, 25]
+    );
 }
