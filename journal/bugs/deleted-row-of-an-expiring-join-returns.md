@@ -20,4 +20,6 @@
 **The second fix was worse.** It forgot all rows of a key with the shown one. A further test found that a later retraction then deleted a key that had live rows, and that 300,000 rows under one key hung a thread.
 So a notice now only removes its own row, and writes nothing.
 
-**What is left.** If the shown row expires before the one behind it, the sink takes that one for written. A new row that equals it is then not written (`known_issue_a_row_that_equals_the_one_behind_an_expired_row_is_written`). The cure is to record that the stream has another row.
+**The third fix.** If the shown row expired before the one behind it, the sink took that one for written, and so did not write a new row that equalled it.
+From format 23 on it notes such a key (`sql/src/run/newest_rows.rs`), and writes its next row whatever that is. The sink of a table that is given another key had the same fault, if its rows go by event time. To write every row that is added would need no state, but would repeat a row each time that a join renews it.
+The tests are `a_row_that_equals_the_one_behind_an_expired_row_is_written` and the one after it.

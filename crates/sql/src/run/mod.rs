@@ -27,6 +27,7 @@ mod kept_rows;
 mod large_sum;
 mod last_logged;
 mod lookup_key;
+mod newest_rows;
 mod over;
 mod pairer;
 mod pending;

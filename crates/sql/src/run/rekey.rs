@@ -6,6 +6,7 @@ use tagline_stream::{Out, Process, SortedLists, Stream, Time};
 use super::expiry::{RowExpiry, Ttl, reached, timer_time};
 use super::flow::{Change, Changes};
 use super::input::{Input, by_key};
+use super::newest_rows::NewestRows;
 use super::sink::{Encoder, Shown, Upsert};
 use crate::value::Value;
 
@@ -28,16 +29,13 @@ pub(super) fn show(changes: Input, mut encoder: Encoder, stream: &str, ttl: Ttl)
     changes.key_by(|(key, _)| key.clone()).ahead().process(|state| {
         state.divide_by_key();
         let shown = Shown::new(state, stream, None);
-        Rekeyed {
-            shown,
-            rows: state.sorted_lists(NAME),
-            expiry: RowExpiry::new(state, stream, ttl),
-        }
+        let (rows, expiry) = (state.sorted_lists(NAME), RowExpiry::new(state, stream, ttl));
+        Rekeyed { newest: NewestRows::new(state, shown, NAME, ttl), rows, expiry }
     })
 }
 
 struct Rekeyed {
-    shown: Shown,
+    newest: NewestRows,
     /// Each key's rows, with the last in the log first.
     rows: SortedLists<SmolStr, LoggedRow>,
     expiry: RowExpiry<SmolStr, LoggedRow>,
@@ -56,7 +54,7 @@ impl Rekeyed {
         for (row, count) in expired {
             (0..count).for_each(|_| self.retract(key, &row));
             let last = self.last(key);
-            self.shown.set(key, last.as_ref());
+            self.newest.expire_to(key, last.as_ref());
         }
     }
 }
@@ -71,13 +69,14 @@ impl Process for Rekeyed {
     }
 
     fn prefetch_timer(&mut self, key: &SmolStr) {
-        self.shown.rows.prefetch(key);
+        self.newest.shown.rows.prefetch(key);
     }
 
     fn on_event(&mut self, key: &SmolStr, (_, changes): Self::In, out: &mut Out<'_, Upsert>) {
         let (now, mut may_be_forgotten) = (out.time(), false);
         let expired = self.expiry.expire(key, reached(out));
         self.forget(key, expired);
+        let has_added = changes.iter().any(|it| it.weight > 0);
         for Change { row, weight, .. } in changes {
             if !self.expiry.admit(key, || row.clone(), weight, now) {
                 may_be_forgotten = true;
@@ -88,7 +87,7 @@ impl Process for Rekeyed {
             }
         }
         let last = self.last(key);
-        self.shown.write((key.clone(), last), may_be_forgotten, out);
+        self.newest.write((key.clone(), last), (has_added, may_be_forgotten), out);
     }
 
     fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {

@@ -13,9 +13,10 @@ use super::calculation::Calculation;
 use super::conversion::Era;
 use super::expiry::{KeyExpiry, RowExpiry, Ttl, reached, timer_time};
 use super::flow::{Change, Changes, EXPIRED, Flow};
-use super::hidden_rows::HiddenRows;
+use super::hidden_rows::{self, HiddenRows};
 use super::input::{Input, by_key};
 use super::last_logged;
+use super::newest_rows::NewestRows;
 use super::pending::Pending;
 use super::rejects::Rejected;
 use super::rekey;
@@ -84,7 +85,8 @@ pub(super) fn write(result: Input, plan: &Plan, formats: Formats, ttl: Ttl) {
                 .process(|state| {
                     state.divide_by_key();
                     let (shown, hidden) = (Shown::new(state, stream, None), HiddenRows::new(state));
-                    Newest { shown, hidden, expiry: RowExpiry::new(state, stream, ttl) }
+                    let rows = NewestRows::new(state, shown, hidden_rows::NAME, ttl);
+                    Newest { rows, hidden, expiry: RowExpiry::new(state, stream, ttl) }
                 }),
         },
     };
@@ -324,7 +326,7 @@ impl Process for Shown {
 /// Shows each key's newest row. A new row may come from one task before another has retracted the old one, so a key can
 /// have several for a moment.
 struct Newest {
-    shown: Shown,
+    rows: NewestRows,
     hidden: HiddenRows,
     expiry: RowExpiry<SmolStr, String>,
 }
@@ -332,14 +334,14 @@ struct Newest {
 impl Newest {
     /// The row that a key is to show after these changes.
     fn apply(&mut self, key: &SmolStr, changes: Changes<String>) -> Option<String> {
-        let shown = self.shown.rows.get(key).map(|it| it.clone());
+        let shown = self.rows.shown.rows.get(key).map(|it| it.clone());
         self.hidden.apply(key, shown, changes)
     }
 
     fn forget(&mut self, key: &SmolStr, expired: Vec<(String, usize)>) {
         for (row, count) in expired {
             let newest = self.apply(key, vec![Change::new(row, -1); count]);
-            self.shown.set(key, newest.as_ref());
+            self.rows.expire_to(key, newest.as_ref());
         }
     }
 }
@@ -354,7 +356,7 @@ impl Process for Newest {
     }
 
     fn prefetch_timer(&mut self, key: &SmolStr) {
-        self.shown.rows.prefetch(key);
+        self.rows.shown.rows.prefetch(key);
         self.hidden.prefetch(key);
     }
 
@@ -365,11 +367,11 @@ impl Process for Newest {
         let is_notice = changes.iter().all(|it| it.weight == EXPIRED);
         changes.retain(|it| self.expiry.admit(key, || it.row.clone(), it.weight.signum(), now));
         let may_be_forgotten = changes.len() < count;
+        let has_added = changes.iter().any(|it| it.weight > 0);
         let newest = self.apply(key, changes);
         match is_notice {
-            // The stream keeps a key's last row, although that has expired.
-            true => self.shown.set(key, newest.as_ref()),
-            false => self.shown.write((key.clone(), newest), may_be_forgotten, out),
+            true => self.rows.expire_to(key, newest.as_ref()),
+            false => self.rows.write((key.clone(), newest), (has_added, may_be_forgotten), out),
         }
     }
 
