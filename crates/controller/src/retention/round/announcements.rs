@@ -2,10 +2,10 @@
 //!
 //! They go with the stream's records, whether age, size or compaction removes those. A reader that misses some
 //! only closes its windows later, but it needs the last ones to close them at all. So those stay, and so do all that
-//! follow a record which a job has yet to read.
+//! follow a record which a job has yet to read. Those that follow the stream's last record stay until each job has read them.
 
 use tagline_log::{Command, Failure, Seek, Stamp, TagInfo};
-use tagline_metadata::Stream;
+use tagline_metadata::{Access, Stream};
 
 use super::{Cluster, Round};
 
@@ -16,7 +16,7 @@ impl<C: Cluster> Round<'_, C> {
     pub async fn trim_announcements(&self, tags: &[TagInfo]) -> Result<(), Failure> {
         for info in tags.iter().filter(|it| it.tag.is_announcements()) {
             let Some(stream) = self.catalog.stream_in(info.tag.space()) else { continue };
-            let end = self.last_needless_announcement(stream, info).await?;
+            let end = self.last_needless_announcement(stream, info, tags).await?;
             if end > info.trimmed {
                 let (version, trims) = (self.catalog.version, vec![(info.tag, end, 0)]);
                 self.cluster.call(self.shard, Command::Expire { version, trims }.into()).await?;
@@ -29,6 +29,7 @@ impl<C: Cluster> Round<'_, C> {
         &self,
         stream: &Stream,
         info: &TagInfo,
+        tags: &[TagInfo],
     ) -> Result<Stamp, Failure> {
         let limit = stream.retention.ms.filter(|_| stream.cleanup.deletes());
         let expired = limit.map_or(Stamp::ZERO, |ms| self.expired[&ms]);
@@ -50,6 +51,17 @@ impl<C: Cluster> Round<'_, C> {
             let read = self.catalog.read_by_all(stream, it).max(it.gone_through());
             (read < it.last?.stamp).then_some(read)
         });
-        Ok(awaited.fold(gone.fold(expired, Stamp::max).min(before_tail), Stamp::min).max(unread))
+        let last_record = partitions.iter().filter_map(|it| it.last).map(|it| it.stamp).max();
+        let heard = self.heard_by_all(stream, tags).max(last_record.unwrap_or_default().previous());
+        let end = gone.fold(expired, Stamp::max).min(before_tail).min(heard);
+        Ok(awaited.fold(end, Stamp::min).max(unread))
+    }
+
+    /// How far all jobs that read the stream have come on this shard. They hold no announcements, but take them together
+    /// with their ticks, which they do hold.
+    fn heard_by_all(&self, stream: &Stream, tags: &[TagInfo]) -> Stamp {
+        let readers = self.catalog.users(stream).filter(|it| it.1 == Access::Read);
+        let ticks = readers.filter_map(|(job, _)| tags.iter().find(|it| it.tag == job.ticks()));
+        ticks.flat_map(|it| &it.holds).map(|&(_, above)| above).fold(Stamp::MAX, Stamp::min)
     }
 }

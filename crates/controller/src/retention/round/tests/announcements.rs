@@ -54,9 +54,19 @@ fn reader() -> Job {
 
 /// The stamp through which they are trimmed, if records through `expired` are too old. A job reads the stream if it has a hold.
 fn trim(retention: Retention, expired: u64, change: impl Fn(&mut [TagInfo])) -> Option<u64> {
+    trim_with_ticks_read_to(Stamp::MAX, retention, expired, change)
+}
+
+fn trim_with_ticks_read_to(
+    read: Stamp,
+    retention: Retention,
+    expired: u64,
+    change: impl Fn(&mut [TagInfo]),
+) -> Option<u64> {
     let (mut partitions, mut catalog) = orders(retention);
     let tag = catalog.stream("orders").unwrap().announcements();
     let info = TagInfo { tag, total_bytes: 100 * BYTES, ..partitions[0].clone() };
+    let ticks = TagInfo { tag: reader().ticks(), holds: vec![(HolderId(0), read)], ..info.clone() };
     change(&mut partitions);
     if !partitions[0].holds.is_empty() {
         catalog.apply(&reader().into());
@@ -64,7 +74,7 @@ fn trim(retention: Retention, expired: u64, change: impl Fn(&mut [TagInfo])) -> 
     let cluster = Shard { partitions, end: RefCell::default() };
     let expired = retention.ms.map(|ms| (ms, Stamp(expired))).into_iter().collect();
     let round = Round { cluster: &cluster, catalog: &catalog, shard: SHARD, expired };
-    assert_eq!(round.trim_announcements(&[info]).now_or_never(), Some(Ok(())));
+    assert_eq!(round.trim_announcements(&[info, ticks]).now_or_never(), Some(Ok(())));
     cluster.end.take()
 }
 
@@ -94,4 +104,17 @@ fn a_stopped_reader_keeps_the_announcements_that_it_has_yet_to_read() {
         })
     };
     assert_eq!([held([5, 30]), held([2, 30]), held([5, 100])], [Some(30), Some(2), Some(90)]);
+}
+
+#[test]
+fn a_reader_that_stopped_just_after_the_last_record_keeps_the_announcements_that_follow_that() {
+    let trimmed = |ticks_read_to| {
+        trim_with_ticks_read_to(Stamp(ticks_read_to), Retention::DEFAULT, 200, |partitions| {
+            for partition in partitions {
+                partition.last = Some(mark(Stamp(20)));
+                partition.holds.push((HolderId(0), Stamp(20)));
+            }
+        })
+    };
+    assert_eq!([10, 21, 100].map(trimmed), [Some(19), Some(21), Some(90)]);
 }
