@@ -315,11 +315,24 @@ fn a_filter_whose_output_is_wider_than_its_input_holds_no_window_back() {
 
 #[test]
 fn a_narrow_filter_of_producers_rows_holds_no_window_back_and_makes_no_row_late() {
+    (0..3).for_each(check_narrow_filter_before_copies);
+}
+
+fn check_narrow_filter_before_copies(copies: usize) {
     let tables = "CREATE TABLE seconds (shop INT, s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0)); CREATE TABLE fives (n BIGINT);
         CREATE TABLE relayed (shop INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts); SET 'partitions' = '4'; SET 'tasks' = '8';";
-    let filter = spec(&format!(
-        "{tables} SET 'tasks' = '4'; INSERT INTO relayed SELECT shop, ts FROM seconds WHERE shop >= 0"
-    ));
+    let names = &["copy2", "copy1", "relayed"][2 - copies..];
+    let tables = format!(
+        "{tables} CREATE TABLE copy1 (shop INT, ts TIMESTAMP(3)); CREATE TABLE copy2 (shop INT, ts TIMESTAMP(3));"
+    );
+    let pass_on = |from: &str, to: &str| {
+        spec(&format!(
+            "{tables} SET 'tasks' = '4'; INSERT INTO {to} SELECT shop, ts FROM {from} WHERE shop >= 0"
+        ))
+    };
+    let copy = |[from, to]: &[&str; 2]| Rehearsal::with(SQL, &pass_on(from, to)).unwrap();
+    let (filter, mut copies) =
+        (pass_on("seconds", names[0]), Vec::from_iter(names.array_windows().map(copy)));
     let mut filter = Rehearsal::over(&[("seconds", 2)], SQL, &filter).unwrap();
     let mut reader = Rehearsal::with(SQL, &spec(&format!("{tables} {RELAYED_COUNTS}"))).unwrap();
     // The second partition's producer is far behind the first's.
@@ -330,7 +343,12 @@ fn a_narrow_filter_of_producers_rows_holds_no_window_back_and_makes_no_row_late(
             filter.pass_age(Duration::from_secs(1));
             filter.idle(1);
         }
-        reader.receive_from(&mut filter, "relayed");
+        let last = copies.iter_mut().zip(names).fold(&mut filter, |writer, (copy, stream)| {
+            copy.receive_from(writer, stream);
+            copy.idle(1);
+            copy
+        });
+        reader.receive_from(last, "relayed");
         reader.crash();
         assert_eq!(reader.take::<Value>("fives-rejects").len(), 0);
         let counts = reader.take::<Value>("fives").into_iter().map(|it| it["n"].as_i64().unwrap());

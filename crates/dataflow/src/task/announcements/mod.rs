@@ -14,7 +14,7 @@
 //! A job that does not wait for its watermark, such as a `DISTINCT`, announces its [age](super::aging) instead: how far
 //! it has written all that follows from its input. A witness is then dated by the age of the input that it came from.
 //! If its input is announced too, it [holds that age back](relay), and announces even if it has no shuffle. Otherwise a job
-//! without a shuffle speaks only for the partitions that it never writes.
+//! without a shuffle speaks only for the partitions that it never writes, and for those that its input's writer never does.
 //!
 //! Announcements are in the stream's [own tag](Tag::announcements), and go as its records do. To miss one only delays
 //! a watermark. `journal/chained-jobs.md` has the designs that were turned down.

@@ -366,8 +366,11 @@ impl Task {
             }
         }
         self.lanes.reading = None;
-        if said.unwritten_from.is_none() {
-            self.announcement_senders.iter_mut().for_each(|it| it.start_relaying());
+        for sender in &mut self.announcement_senders {
+            match said.unwritten_from {
+                Some(first) => sender.hear_of_unwritten(first),
+                None => sender.start_relaying(),
+            }
         }
         if self.announcement_receiver.relays {
             self.show_ticks();

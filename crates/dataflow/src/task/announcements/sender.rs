@@ -110,6 +110,11 @@ pub(in crate::task) struct AnnouncementSender {
     is_silent: bool,
     /// If such a job's output is wider than its inputs, the first partition that it never writes.
     unwritten_from: Option<u32>,
+    /// Whether each row stays in its partition of the job's only input, so that those which are never written there
+    /// are never written here.
+    keeps_partitions: bool,
+    /// The first such partition, if the input's writer has named it since the last announcement.
+    heard_unwritten_from: Option<u32>,
     announced: Option<Time>,
     next_at: Duration,
 }
@@ -160,6 +165,11 @@ impl AnnouncementSender {
                     next_measure: measures.next(),
                     is_silent: *stage == 0,
                     unwritten_from: first_unwritten(planned, graph, &sinks).filter(|_| *stage == 0),
+                    keeps_partitions: *stage == 0
+                        && graph.inlets.len() == 1
+                        && graph.forwards.is_empty()
+                        && !is_narrower(planned, graph, &sinks),
+                    heard_unwritten_from: None,
                     announced: None,
                     next_at: Duration::ZERO,
                 });
@@ -185,6 +195,16 @@ impl AnnouncementSender {
         }
     }
 
+    /// Says that the writer of the task's input never writes the partitions from this one on.
+    pub fn hear_of_unwritten(&mut self, from: u32) {
+        self.heard_unwritten_from = self.keeps_partitions.then_some(from);
+    }
+
+    /// The first partition that it can speak for now, while it is silent.
+    fn unwritten(&self) -> Option<u32> {
+        self.heard_unwritten_from.or(self.unwritten_from)
+    }
+
     fn watermark(&self, lanes: &[OperatorChain]) -> Time {
         match &self.measure {
             Measure::EventTime { clock, .. } => clock.get(),
@@ -195,7 +215,9 @@ impl AnnouncementSender {
 
     pub fn has_news(&self, lanes: &[OperatorChain]) -> bool {
         match &self.measure {
-            Measure::Age { unwitnessed, .. } if !unwitnessed.is_empty() => true,
+            Measure::Age { unwitnessed, .. } if !unwitnessed.is_empty() => {
+                !self.is_silent || self.unwritten().is_some()
+            }
             _ if self.is_silent => false,
             _ => Some(self.watermark(lanes)) > self.announced,
         }
@@ -264,15 +286,17 @@ impl AnnouncementSender {
         lanes: &[OperatorChain],
         outputs: &mut Vec<Part>,
     ) {
+        let unwritten_from = self.unwritten();
         let Measure::Age { unwitnessed, .. } = &mut self.measure else { return };
-        if self.unwritten_from.is_none() || !lanes[0].graph.cluster_format.has(UNWRITTEN_FORMAT) {
+        let may_speak = unwritten_from.is_some() || self.keeps_partitions;
+        if !may_speak || !lanes[0].graph.cluster_format.has(UNWRITTEN_FORMAT) {
             return;
         }
         let written = outputs.iter().filter(|it| it.tag.space() == self.tag.space());
         written.for_each(|it| unwitnessed.add(&it.data, 0));
-        if now >= self.next_at && !unwitnessed.is_empty() {
-            self.next_at = now + AGE_PERIOD;
-            let (witnesses, unwritten_from) = (unwitnessed.take().0, self.unwritten_from);
+        if unwritten_from.is_some() && now >= self.next_at && !unwitnessed.is_empty() {
+            (self.next_at, self.heard_unwritten_from) = (now + AGE_PERIOD, None);
+            let witnesses = unwitnessed.take().0;
             let said = Announcement { senders: 0, witnesses, unwritten_from, ..self.template };
             outputs.push(Part { tag: self.tag, count: 1, data: format::encode(&said).into() });
         }
@@ -317,6 +341,13 @@ fn first_unwritten(planned: &PlannedJob, graph: &Graph, sinks: &[&Output]) -> Op
     let has = |stream: &str, at| planned.job.tag(stream, at).is_some();
     let first = (0..).find(|&at| !graph.inlets.iter().any(|it| has(&it.stream, at)))?;
     (graph.forwards.is_empty() && has(&sinks[0].stream, first)).then_some(first)
+}
+
+/// Whether the output of these sinks lacks a partition of an input, whose rows then go to another.
+fn is_narrower(planned: &PlannedJob, graph: &Graph, sinks: &[&Output]) -> bool {
+    let has = |stream: &str, at| planned.job.tag(stream, at).is_some();
+    let width = (0..).find(|&at| !has(&sinks[0].stream, at)).expect("partitions are few");
+    graph.inlets.iter().any(|it| has(&it.stream, width))
 }
 
 /// A task's number among those of its stage that announce, and their count. If a job's outputs are wider than its inputs,
