@@ -89,7 +89,7 @@ struct Clock {
     /// Where each partition was in the round before, for as long as the clock shows zero.
     homes_at_zero: Vec<ShardId>,
     shortages: Shortages,
-    /// Whether the job has had no input since a restore. It is none until the shards have said.
+    /// Whether no client has written to the job, or to one before it in a chain, since a restore. It is none until the shards have said.
     awaits_input: Option<bool>,
 }
 
@@ -115,6 +115,15 @@ impl Ticker {
             let is_due = self.periods.is_multiple_of(periods(clock.rounds_without_input));
             if is_due && clock.round.unanswered == 0 {
                 clock.start_round(job, catalog, &mut self.calls);
+            }
+        }
+        for job in catalog.jobs.values() {
+            let state = |job: JobId| self.clocks.get(&job).map(|it| it.awaits_input);
+            let is_fed = |writer| state(writer) == Some(Some(false));
+            if state(job.id).is_some_and(|it| it != Some(false))
+                && input_writers(job, catalog).any(|(_, writer)| is_fed(writer))
+            {
+                self.clocks.entry(job.id).or_default().awaits_input = Some(false);
             }
         }
     }
@@ -176,7 +185,10 @@ impl Clock {
         }
         (self.round.unanswered, self.rounds) = (shards.len(), self.rounds + 1);
         let is_asking = self.awaits_input != Some(false) && catalog.format() >= 23;
-        let asked = Vec::from_iter(inputs().filter(|_| is_asking));
+        // A job also writes what it had yet to finish at the backup, so its output counts only once it has input itself.
+        let written = Vec::from_iter(input_writers(job, catalog).map(|(space, _)| space));
+        let asked =
+            Vec::from_iter(inputs().filter(|it| is_asking && !written.contains(&it.space())));
         let spaces =
             BTreeSet::from_iter(inputs().map(Tag::space).filter(|_| catalog.format() >= 23));
         for shard in shards {
@@ -265,6 +277,18 @@ impl Clock {
         });
         gains.min().unwrap_or(0)
     }
+}
+
+/// The space of each input of a job that another job writes, with that job.
+fn input_writers(job: &Job, catalog: &Catalog) -> impl Iterator<Item = (u32, JobId)> {
+    let inputs =
+        job.plan.streams.iter().zip(&job.stream_spaces).filter(|it| it.0.access == Access::Read);
+    inputs.filter_map(|(_, &space)| {
+        let mut users = catalog.users(catalog.stream_in(space)?);
+        let (writer, _) =
+            users.find(|(it, access)| *access != Access::Read && !it.is_outgoing())?;
+        Some((space, writer.id))
+    })
 }
 
 /// The periods from one round to the next.

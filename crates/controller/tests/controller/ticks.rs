@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tagline_log::{Answer, Command, Failure, Fullness, Move, ShardId, Ticked};
+use tagline_log::{Answer, Command, Failure, Fullness, Move, ShardId, Tag, Ticked};
 use tagline_metadata::protocol::decode;
 use tagline_metadata::ticker::{Reading, Ticker};
 use tagline_metadata::{Catalog, Change, Job};
@@ -178,4 +178,40 @@ fn a_job_is_told_of_full_disks_only_while_it_runs() {
         scene.run(20);
         assert_eq!(scene.notices > 0, running);
     }
+}
+
+#[test]
+fn after_a_restore_a_job_behind_another_awaits_input_until_a_client_writes_to_the_first() {
+    let mut world = World::founded(3, 3, 1);
+    for (name, streams) in [("first", ["raw", "sales"]), ("second", ["sales", "sums"])] {
+        let mut plan = plan(1, 0);
+        (plan.name, plan.tasks[0].streams, plan.tasks[0].partitions) =
+            (name.into(), vec![0], vec![0]);
+        plan.streams.iter_mut().zip(streams).for_each(|(it, name)| it.name = name.into());
+        world.start(plan).unwrap();
+    }
+    world.catalog.apply(&Change::Format(tagline_log::FORMAT));
+    let (catalog, mut ticker, mut uptime_ms) = (&world.catalog, Ticker::default(), 0);
+    let mut second_awaits_input = |written: &[&str]| {
+        let is_written =
+            |tag: &Tag| written.contains(&&*catalog.stream_in(tag.space()).unwrap().name);
+        let mut awaits_input = None;
+        for _ in 0..20 {
+            uptime_ms += 1000;
+            ticker.handle_tick(catalog);
+            while let Some((call, command)) = ticker.poll_call() {
+                let Command::Tick(tick) = command else { continue };
+                if tick.space == catalog.job("second").unwrap().ticks().space() {
+                    awaits_input =
+                        Reading::decode(&tick.data).map(|it| it.1.awaits_input).or(awaits_input);
+                }
+                let is_written_since_restore = Some(tick.inputs.iter().any(is_written));
+                let ticked = Ticked { uptime_ms, is_written_since_restore, ..Ticked::default() };
+                ticker.handle_answer(call, Ok(Answer::Ticked(ticked)));
+            }
+        }
+        awaits_input
+    };
+    assert_eq!(second_awaits_input(&["sales"]), Some(true));
+    assert_eq!(second_awaits_input(&["sales", "raw"]), Some(false));
 }

@@ -17,7 +17,7 @@
 //! another seals, and nobody would adopt. If it was the seal that was refused, the new home is told
 //! to *withdraw* what it expects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
@@ -62,6 +62,9 @@ pub struct MovedState {
     /// Where the tags' staged batches are. Those stay behind.
     #[serde(with = "FieldSince::<22>")]
     slots: Vec<MovedSlot>,
+    /// The jobs that were restored from a backup, so that a shard which was added since can tell their new input too.
+    #[serde(with = "FieldSince::<23>")]
+    restored_ticks: BTreeMap<u32, Stamp>,
 }
 
 impl MovedState {
@@ -447,6 +450,7 @@ impl ShardState {
             slots: self.transactions.pack(tags),
             rest: next_producer.map(|next| (what, next)),
             recovered_at: Stamp::ZERO,
+            restored_ticks: self.restored_ticks.clone(),
         })
     }
 
@@ -471,6 +475,7 @@ impl ShardState {
             producers,
             rest,
             slots,
+            restored_ticks,
             ..
         } = handover;
         if let Some((Move { mut tags, .. }, _)) = rest {
@@ -498,6 +503,9 @@ impl ShardState {
         }
         self.last_stamp = self.last_stamp.max(stamp);
         self.clock.raise_to(logged_ms);
+        for (space, restored) in restored_ticks {
+            self.restored_ticks.entry(space).or_insert(restored);
+        }
         self.barrier = self.next_stamp();
         let has_arrived = |tag| tags.binary_search_by_key(&tag, |it| it.0).is_ok();
         self.producers.unpack(producers, has_arrived, self.clock.uptime_ms(), self.tags.retired());
