@@ -18,6 +18,6 @@ pub use bind::Startup;
 pub use error::SqlError;
 pub use local::{LocalRun, ResultRow, Select};
 pub use parse::is_complete;
-pub use plan::{CONVERT_PARAM, FormerResults};
+pub use plan::{CONVERT_PARAM, FormerResults, plan_fields};
 pub use run::{PLAN_PARAM, QUERY_PARAM, ResultKey, SQL};
 pub use session::{Action, Insert, Session};

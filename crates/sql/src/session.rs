@@ -58,6 +58,8 @@ pub struct Insert {
     pub warnings: Vec<String>,
     /// There are none if earlier releases refused the query.
     former_plans: Option<FormerPlans>,
+    /// That of release 0.6.0, in which rows that expire have no hidden keys.
+    third_version_plan: String,
     /// The newest version that its session can make.
     version: Version,
 }
@@ -72,6 +74,7 @@ impl Insert {
                     .iter()
                     .all(|&it| params.get(it) == self.spec.params.get(it))
                 && (Version::is_same_layout(plan, &self.spec.params[PLAN_PARAM])
+                    || *plan == self.third_version_plan
                     || self.former_plans.as_ref().is_some_and(|it| it.include(plan, is_same_text)))
         })
     }
@@ -333,6 +336,7 @@ impl Session {
         };
         let Some((name, columns)) = into else {
             let mut plan = plan(result.node, Table::default(), "select")?;
+            plan.tell_expiring_rows_apart();
             plan.choose_version();
             if (order.limit.is_some() || order.offset > 0)
                 && plan.root.is_updating()
@@ -364,7 +368,9 @@ impl Session {
             Some(FormerPlans::new(plan, root))
         });
         let mut plan = plan(root, sink, &job)?;
+        let third_version_plan = plan.to_stored(Version::Third);
         if self.version >= Version::Fourth {
+            plan.tell_expiring_rows_apart();
             plan.choose_version();
         }
         // An earlier version of plans would drop the format.
@@ -403,6 +409,7 @@ impl Session {
             startups: plan.root.startups(),
             warnings,
             former_plans,
+            third_version_plan,
             version: self.version,
         })))
     }

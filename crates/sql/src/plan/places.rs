@@ -102,11 +102,16 @@ impl Node {
 
     /// Gives its own rows the `count` columns that were just appended to an input. That input's other columns end at `end` in them.
     pub(super) fn pass_on(&mut self, count: usize, input: usize, end: usize) {
+        self.widen(count, input, end);
+        let columns = (0..end).chain(end + count..self.width).chain(end..end + count);
+        *self = self.clone().project(columns.map(Expr::Column).collect());
+    }
+
+    /// The same, but those columns stay at `end`.
+    pub(super) fn widen(&mut self, count: usize, input: usize, end: usize) {
         self.inputs[input].move_before_keys(count, self.keys);
         self.exprs().for_each(|it| it.skip_columns(end..end + count));
         self.width += count;
-        let columns = (0..end).chain(end + count..self.width).chain(end..end + count);
-        *self = self.clone().project(columns.map(Expr::Column).collect());
     }
 
     /// Moves its last `count` columns before the `keys` that precede them.

@@ -64,6 +64,11 @@ impl Node {
         self.inputs.iter().map(Self::provenance).fold(own, Ord::max)
     }
 
+    /// Whether some of its rows are from an operator that forgets a key's row, and gives a new one if that key comes again.
+    pub(super) fn forgets_keys(&self) -> bool {
+        self.forgetting() == Ok(Forgetting::WithTheNext)
+    }
+
     /// Fails if one of its operators would keep a row that an earlier one has forgotten.
     fn forgetting(&self) -> Result<Forgetting, &'static str> {
         use Forgetting::{Early, Harmless, WithTheNext};

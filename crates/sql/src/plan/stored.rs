@@ -210,6 +210,13 @@ fn decode(text: &str) -> Option<Plan> {
     Some(plan)
 }
 
+/// The fields of a stored plan, if the text is one, for tests that change them.
+#[doc(hidden)]
+pub fn plan_fields(text: &str) -> Option<serde_json::Value> {
+    let plan = decode(text)?;
+    serde_json::to_value((&plan, Additions::of(&plan))).ok()
+}
+
 impl StoredPlan {
     pub fn version(&self) -> Option<Version> {
         Version::of(&self.text)

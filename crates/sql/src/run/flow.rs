@@ -11,8 +11,10 @@ use crate::value::{GroupKey, PackedRow, Row};
 
 /// The weight of a row that has expired where it was made. Only the result's sink gets such a change, and writes no deletion for it.
 pub(super) const EXPIRED: i8 = -2;
+/// The weight of an outer join's row with nulls, which is there since its last partner has expired. The sink keeps it, and does not write it.
+pub(super) const UNPAIRED: i8 = -EXPIRED;
 
-/// A row that is added, with a weight of 1, or retracted, with -1, or that has [`EXPIRED`].
+/// A row that is added, with a weight of 1, or retracted, with -1, or that has [`EXPIRED`] or is [`UNPAIRED`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Change<T = Row> {
     pub row: T,

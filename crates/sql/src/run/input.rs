@@ -130,7 +130,7 @@ impl Input {
                     let (calculation, finish) = &mut *steps.borrow_mut();
                     let mut run = |calculation: &mut Calculation, change| {
                         let Change { mut row, weight, era } = change;
-                        let is_new = weight > 0 && era != Era::Converting;
+                        let is_new = weight == 1 && era != Era::Converting;
                         match calculation.run(&mut row, era, &mut *finish) {
                             Ok(row) => kept.extend(row.map(|row| Change { row, weight, era })),
                             Err(rejected) => all_rejected.extend(is_new.then_some(rejected)),

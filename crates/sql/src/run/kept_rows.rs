@@ -14,7 +14,7 @@ const MAX_INDEXED_AT_ONCE: usize = 1 << 10;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Kept {
     pub row: PackedRow,
-    /// Counted only on an outer side, or beside a set that expires. Those that have expired still count, since their pairs were not retracted.
+    /// Counted only on an outer side, or beside a set that expires. Those that have expired still count unless the sink was told, since their pairs were not retracted.
     pub partners: i64,
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tagline_stream::{Either, Out};
 
 use super::conversion::{ByEra, Era};
-use super::flow::{Change, Changes, EXPIRED};
+use super::flow::{Change, Changes};
 use super::kept_rows::{Kept, KeptRows};
 use super::rejects::Rejected;
 use crate::expr::Expr;
@@ -82,9 +82,9 @@ impl Pairer {
                 _ => continue,
             }
             *partners += 1;
-            if weight != EXPIRED && (self.is_outer[1 - side] || tracks_pairs) {
+            if self.is_outer[1 - side] || tracks_pairs {
                 let mut other = others.get_mut(key, number).expect("it is numbered");
-                if other.count_partner(weight) && self.is_outer[1 - side] {
+                if other.count_partner(weight.signum()) && self.is_outer[1 - side] {
                     let row = pair(self.widths, side, None, Some(&other.row));
                     changes.push(Change { row, weight: -weight, era });
                 }

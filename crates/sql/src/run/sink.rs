@@ -12,7 +12,7 @@ use super::binary::{self, Formats};
 use super::calculation::Calculation;
 use super::conversion::Era;
 use super::expiry::{KeyExpiry, RowExpiry, Ttl, reached, timer_time};
-use super::flow::{Change, Changes, EXPIRED, Flow};
+use super::flow::{Change, Changes, EXPIRED, Flow, UNPAIRED};
 use super::hidden_rows::{self, HiddenRows};
 use super::input::{Input, by_key};
 use super::last_logged;
@@ -364,10 +364,10 @@ impl Process for Newest {
         let (now, count) = (out.time(), changes.len());
         let expired = self.expiry.expire(key, reached(out));
         self.forget(key, expired);
-        let is_notice = changes.iter().all(|it| it.weight == EXPIRED);
+        let is_notice = changes.iter().all(|it| matches!(it.weight, EXPIRED | UNPAIRED));
         changes.retain(|it| self.expiry.admit(key, || it.row.clone(), it.weight.signum(), now));
         let may_be_forgotten = changes.len() < count;
-        let has_added = changes.iter().any(|it| it.weight > 0);
+        let has_added = changes.iter().any(|it| it.weight == 1);
         let newest = self.apply(key, changes);
         match is_notice {
             true => self.rows.expire_to(key, newest.as_ref()),

@@ -99,7 +99,7 @@ impl Chain {
                     for Change { row, weight, era } in changes {
                         let Expansion { rows, rejected, .. } = chain.borrow_mut().expand(row);
                         kept.extend(rows.into_iter().map(|row| Change { row, weight, era }));
-                        all_rejected.extend(rejected.into_iter().filter(|_| weight > 0));
+                        all_rejected.extend(rejected.into_iter().filter(|_| weight == 1));
                     }
                     let kept = (!kept.is_empty()).then_some(Either::Left(kept));
                     all_rejected.into_iter().map(Either::Right).chain(kept)

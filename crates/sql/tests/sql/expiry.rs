@@ -433,6 +433,68 @@ fn a_joined_row_that_has_expired_and_come_again_is_deleted_for_good() {
     }
 }
 
+#[test]
+fn a_row_whose_partner_has_expired_come_again_and_been_deleted_is_shown_without_one() {
+    for join in ["u LEFT JOIN keyed", "keyed RIGHT JOIN u", "u FULL JOIN keyed"] {
+        let query =
+            format!("SELECT COALESCE(u.k, 9), COALESCE(keyed.v, -1) FROM {join} ON keyed.k = u.k");
+        let records = [(0, "keyed", 1, 100), (50, "u", 1, 0), (70, "keyed", 1, 90)];
+        let job = job(&format!("{TABLES} INSERT INTO upserted {query}"));
+        assert_eq!(after_deletion(job, &records, (80, "1")), [r#"{"k":1,"v":-1}"#], "{join}");
+    }
+}
+
+#[test]
+fn a_row_whose_partner_has_expired_keeps_its_last_pair_until_it_is_deleted() {
+    let insert = "INSERT INTO upserted SELECT keyed.k, u.v FROM keyed LEFT JOIN u ON keyed.k = u.k";
+    let records = [(0, "u", 1, 7), (50, "keyed", 1, 0)];
+    for (deleted, rows) in [("9", vec![r#"{"k":1,"v":7}"#]), ("1", vec![])] {
+        assert_eq!(
+            after_deletion(job(&format!("{TABLES} {insert}")), &records, (80, deleted)),
+            rows
+        );
+    }
+}
+
+#[test]
+fn a_row_that_expires_and_comes_again_beside_one_that_is_alike_counts_once() {
+    let sources = [
+        "keyed",
+        "(SELECT v FROM keyed WHERE k < 3 UNION ALL SELECT v FROM keyed WHERE k > 3)",
+        "(SELECT MAX(v) v FROM t GROUP BY k)",
+        "(SELECT v FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v DESC) r FROM t) WHERE r = 1)",
+    ];
+    for from in sources {
+        let stream = if from.contains("keyed") { "keyed" } else { "t" };
+        let ranked = format!(
+            "SELECT r, v FROM (SELECT v, ROW_NUMBER() OVER (ORDER BY v) r FROM {from}) WHERE r <= 3"
+        );
+        let joined = format!("SELECT a.v, u.v FROM {from} a JOIN u ON a.v = u.k");
+        let alike = [(0, stream, 1, 5), (40, stream, 2, 5), (65, "u", 5, 0), (70, stream, 1, 5)];
+        let records = [&alike[..], &[(75, stream, 1, 6), (76, stream, 2, 7)]].concat();
+        let rows = |query: &str| {
+            let sql = format!("{TABLES} INSERT INTO upserted {query}");
+            let Some(Action::Insert(insert)) = Session::default().prepare(&sql).unwrap().pop()
+            else {
+                panic!()
+            };
+            assert!(insert.has_plan_of(&crate::harness::third_version_spec(&sql).params));
+            let mut job = job(&sql);
+            let is_read = |it: &&Record| query.contains("JOIN") || it.1 != "u";
+            let records = Vec::from_iter(records.iter().filter(is_read).copied());
+            for second in 0..80 {
+                pass_log_time(&mut job, 1000 * second);
+                for &(_, stream, k, v) in records.iter().filter(|it| it.0 == second) {
+                    send(&mut job, 0, (1000 * second, stream, k, v));
+                }
+            }
+            contents(job.take_records("o"))
+        };
+        assert_eq!(rows(&ranked), [r#"{"k":1,"v":6}"#, r#"{"k":2,"v":7}"#], "{from}");
+        assert_eq!(rows(&joined), [""; 0], "{from}");
+    }
+}
+
 /// The pair that comes last has the oldest row, and so expires first.
 const LAST_EXPIRES_FIRST: [Record; 4] =
     [(0, "keyed", 1, 0), (20, "keyed", 2, 0), (30, "u", 2, 5), (40, "u", 1, 6)];
@@ -460,7 +522,7 @@ fn a_row_that_equals_the_one_behind_an_expired_row_is_written() {
 fn so_is_such_a_row_of_a_table_that_is_given_another_key() {
     let mut job = job("SET 'table.exec.state.ttl' = '1 min'; CREATE TABLE o (k INT PRIMARY KEY, v INT);
         CREATE TABLE t (id INT PRIMARY KEY, v INT, s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts - INTERVAL '50' SECOND);
-        INSERT INTO o SELECT SIGN(v), v FROM t");
+        INSERT INTO o SELECT LEAST(v, 1), v FROM t");
     // The second row is logged later than the first and expires sooner. The rows of another key move the watermark.
     for (id, v, s) in [(1, 5, 100), (2, 6, 60), (3, 0, 190), (4, 0, 191), (5, 5, 150)] {
         job.set_log_time(1_000_000 + id);

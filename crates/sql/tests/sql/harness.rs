@@ -46,8 +46,12 @@ pub fn spec(sql: &str) -> JobSpec {
 
 /// The job that a release of format 22 has started, even if it would now be refused.
 pub fn third_version_job(sql: &str) -> Rehearsal {
+    Rehearsal::with(SQL, &third_version_spec(sql)).unwrap_or_else(|error| panic!("{error}: {sql}"))
+}
+
+pub fn third_version_spec(sql: &str) -> JobSpec {
     let [.., session] = Session::of_earlier_releases();
-    Rehearsal::with(SQL, &spec_in(session, sql)).unwrap_or_else(|error| panic!("{error}: {sql}"))
+    spec_in(session, sql)
 }
 
 fn spec_in(mut session: Session, sql: &str) -> JobSpec {
