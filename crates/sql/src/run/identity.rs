@@ -140,10 +140,10 @@ impl Later {
         Self { conditions, steps: digest((self.steps, operator, keys, width, others)) }
     }
 
-    /// The conditions that could also be tested before the node. No condition on an aggregate's value can.
+    /// The conditions without which a row that the node holds could come out. A group without a window is written only
+    /// at its next row, so no condition on its values is among them.
     fn movable_conditions(&self, node: &Node) -> impl Iterator<Item = Digest> {
-        let is_aggregate =
-            matches!(node.operator, Operator::Aggregate(_) | Operator::WindowAggregate(..));
+        let is_aggregate = matches!(node.operator, Operator::Aggregate(_));
         let passed = if is_aggregate { node.keys } else { node.width };
         let movable =
             self.conditions.iter().filter(move |it| it.columns.iter().all(|&at| at < passed));

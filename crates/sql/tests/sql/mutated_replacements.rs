@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
-use tagline_sql::{SQL, Session};
+use tagline_sql::SQL;
 use tagline_stream::{JobSpec, Rehearsal, ReplacementSpec, Written};
 
-use crate::harness::{contents, pass_log_time, spec};
+use crate::harness::{contents, pass_log_time, refusal, spec};
 
 const START: i64 = 1_800_000_000_000;
 const STREAMS: [&str; 2] = ["a", "b"];
@@ -26,14 +26,14 @@ const EVENTS: &str = "(id BIGINT, k BIGINT, j BIGINT, v BIGINT, w BIGINT, kind S
     WATERMARK FOR {time:ts|early} AS {time:ts|early} - INTERVAL '{2|3}' SECOND)";
 const VERSIONS: &str = "(k BIGINT PRIMARY KEY, name BIGINT, other BIGINT, ts TIMESTAMP(3),
     WATERMARK FOR ts AS ts - INTERVAL '3' SECOND)";
-const APPENDED: &str = "CREATE TABLE r (x BIGINT, y BIGINT); INSERT INTO r";
-const KEYED: &str = "CREATE TABLE r (x {BIGINT|INT} PRIMARY KEY, y BIGINT) {|WITH ('key.format' = 'json')}; INSERT INTO r";
+pub const APPENDED: &str = "CREATE TABLE r (x BIGINT, y BIGINT); INSERT INTO r";
+pub const KEYED: &str = "CREATE TABLE r (x {BIGINT|INT} PRIMARY KEY, y BIGINT) {|WITH ('key.format' = 'json')}; INSERT INTO r";
 
 /// A query with its alternatives.
-struct Template(String);
+pub struct Template(String);
 
 impl Template {
-    fn new(front: &str, output: &str, select: &str) -> Self {
+    pub fn new(front: &str, output: &str, select: &str) -> Self {
         let events = STREAMS.map(|it| format!("CREATE TABLE {it} {EVENTS};"));
         let tables = TABLES.map(|it| format!("CREATE TABLE {it} {VERSIONS};"));
         Self(format!(
@@ -44,7 +44,7 @@ impl Template {
     }
 
     /// The text in which `is_changed` says of each part, given its name and whether it keeps all state.
-    fn text(&self, mut is_changed: impl FnMut(&str, bool) -> bool) -> String {
+    pub fn text(&self, mut is_changed: impl FnMut(&str, bool) -> bool) -> String {
         let mut pieces = self.0.split('{');
         let mut text = pieces.next().unwrap().to_owned();
         for piece in pieces {
@@ -67,7 +67,9 @@ impl Template {
         for (at, (one, keeps)) in parts.iter().enumerate() {
             for other in parts.keys().skip(at) {
                 let new = self.text(|name, _| name == one || name == other);
-                let objection = replace(&old, &new, &format!("{one} and {other}"));
+                let objection = refusal(&new).or_else(|| {
+                    replace(&spec(&old), &spec(&new), &format!("{one} and {other}"), true)
+                });
                 assert!(objection.is_none() || !keeps || one != other, "{one}: {objection:?}");
                 kept += usize::from(objection.is_none());
             }
@@ -76,8 +78,21 @@ impl Template {
     }
 }
 
-fn start(sql: &str) -> Rehearsal {
-    Rehearsal::with(SQL, &JobSpec { partitions: Some(2), ..spec(sql) }).unwrap()
+fn start(spec: &JobSpec) -> Rehearsal {
+    Rehearsal::with(SQL, &JobSpec { partitions: Some(2), ..spec.clone() }).unwrap()
+}
+
+/// What a job writes in the second half if it has run from the start, and how many rows it rejects.
+pub fn run_alone(spec: &JobSpec) -> (Vec<Written>, usize) {
+    let mut job = start(spec);
+    let streams = existing(&job);
+    send(&mut job, &streams, 0, true);
+    job.take_records("r");
+    let outcome = finish(&mut job, &streams);
+    // This panics at a plan that no query could have, even where running it does not.
+    let same = JobSpec { partitions: None, ..spec.clone() };
+    _ = job.replace_with(SQL, &ReplacementSpec { job: same, reprocesses: false });
+    outcome
 }
 
 fn existing(job: &Rehearsal) -> BTreeSet<&'static str> {
@@ -135,11 +150,9 @@ fn finish(job: &mut Rehearsal, read_before: &BTreeSet<&str>) -> (Vec<Written>, u
     (job.take_records("r"), job.take_records("job-rejects").len())
 }
 
-/// Checks one replacement. Gives its refusal or its losses.
-fn replace(old: &str, new: &str, change: &str) -> Option<String> {
-    if let Err(error) = Session::default().prepare(new) {
-        return Some(error.to_string());
-    }
+/// Checks one replacement. Gives its refusal or its losses. If the queries `share_keys`, a result by key must write some of
+/// the same keys before and after it.
+pub fn replace(old: &JobSpec, new: &JobSpec, change: &str, share_keys: bool) -> Option<String> {
     let (mut job, mut reference) = (start(old), start(new));
     let read_before = existing(&job);
     let common = &read_before & &existing(&reference);
@@ -149,7 +162,7 @@ fn replace(old: &str, new: &str, change: &str) -> Option<String> {
             job.take_records("r")
         });
     let spec =
-        ReplacementSpec { job: JobSpec { partitions: None, ..spec(new) }, reprocesses: false };
+        ReplacementSpec { job: JobSpec { partitions: None, ..new.clone() }, reprocesses: false };
     let mut losses = match job.replace_with(SQL, &spec) {
         Ok(replacement) => replacement.losses,
         Err(refusal) => return Some(refusal.to_string()),
@@ -163,7 +176,8 @@ fn replace(old: &str, new: &str, change: &str) -> Option<String> {
     if written.first().is_some_and(|it| it.key.is_some()) {
         let keys =
             |records: &[Written]| BTreeSet::from_iter(records.iter().map(|it| it.key.clone()));
-        assert!(!keys(&before).is_disjoint(&keys(&written)), "{change}: the keys have other bytes");
+        let is_shared = !keys(&before).is_disjoint(&keys(&written));
+        assert!(is_shared || !share_keys, "{change}: the keys have other bytes");
         if losses.is_empty() {
             let touched = &keys(&expected) | &keys(&written);
             let [found, expected] = [[before, written], [expected_before, expected]].map(|all| {
@@ -197,6 +211,27 @@ fn windows() {
     let select = "{key:k|j}, SUM({v|w}) {=|+ 0} FROM TUMBLE(TABLE s, DESCRIPTOR({time:ts|early}), INTERVAL '{5|10}' SECOND)
         GROUP BY {key:k|j}, window_start, window_end HAVING {key:k|j} <> {moved:3|-1} AND COUNT(*) > {=0|-1}";
     Template::new(&front, APPENDED, select).check();
+}
+
+/// Each condition leaves out the same windows before the aggregate as behind it.
+#[test]
+fn conditions_on_a_windows_times_and_values() {
+    for (before, behind) in
+        [("v > 90", "MAX(v) > 90"), ("SECOND(ts) >= 15", "SECOND(window_start) >= 15")]
+    {
+        let [old, new] = [false, true].map(|is_moved| {
+            let front = format!("SELECT * FROM a WHERE {{moved:TRUE|{before}}}");
+            let select = format!(
+                "k, MAX(v) FROM TUMBLE(TABLE s, DESCRIPTOR(ts), INTERVAL '5' SECOND)
+                 GROUP BY k, window_start, window_end HAVING {{moved:{behind}|TRUE}}"
+            );
+            spec(
+                &Template::new(&front, APPENDED, &select)
+                    .text(|name, _| is_moved && name == "moved"),
+            )
+        });
+        assert!(replace(&old, &new, before, true).is_some_and(|it| it.contains("escape both")));
+    }
 }
 
 #[test]
