@@ -18,6 +18,7 @@ mod hot_keys;
 mod keys;
 mod layouts;
 mod lookups;
+mod mutated_plans;
 mod mutated_replacements;
 mod mutations;
 mod nested;

@@ -187,7 +187,11 @@ pub fn replace(old: &JobSpec, new: &JobSpec, change: &str, share_keys: bool) -> 
         }
     } else if losses.is_empty() {
         assert!(expected.len() > 1, "{change} shows nothing");
-        assert_eq!(contents(written), contents(expected), "{change}");
+        // With another watermark, a row can come out on the other side of the replacement.
+        let [all, all_expected] = [[before, written.clone()], [expected_before, expected.clone()]];
+        if contents(all.concat()) != contents(all_expected.concat()) {
+            assert_eq!(contents(written), contents(expected), "{change}");
+        }
     }
     (!losses.is_empty()).then(|| losses.join("; "))
 }

@@ -1,4 +1,5 @@
-//! Up to three operators that each pass single records on, before a lookup or an upsert. Held against plain loops.
+//! Up to three operators that each pass single records on, before a lookup, an upsert, groups or windows. Each query is
+//! run in every [way](Way), and held against plain loops.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,7 +15,7 @@ const START: i64 = 1_800_000_000_000;
 const KEYS: i64 = 4;
 const TABLES: &str = "SET 'partitions' = '3';
     CREATE TABLE t (id INT, k INT, n INT, ms BIGINT, ts AS TO_TIMESTAMP_LTZ(ms, 3), arrival AS PROCTIME(), WATERMARK FOR ts AS ts);
-    CREATE TABLE prices (k INT PRIMARY KEY, cents INT); CREATE TABLE priced (n INT, cents INT);
+    CREATE TABLE prices (k INT PRIMARY KEY, cents INT); CREATE TABLE priced (n INT, cents INT); CREATE TABLE sums (k INT, n INT);
     CREATE TABLE latest (k INT PRIMARY KEY, n INT); CREATE TABLE firsts (id INT, k INT, n INT, PRIMARY KEY (id, k));";
 const COLUMNS: &str = "a.id, a.k, a.n, a.ts, a.arrival";
 
@@ -110,52 +111,132 @@ fn log(job: &mut Scheduler, rng: &mut SmallRng, has_prices: bool, steps: u32) ->
     records
 }
 
-fn finish(job: &mut Scheduler, output: &str) -> Vec<String> {
-    for second in 5..10 {
+fn finish(job: &mut Scheduler, output: &str, seconds: std::ops::Range<i64>) -> Vec<String> {
+    for second in seconds {
         pass_log_time(job.drained(), START + 1_000 * second);
     }
     contents(job.drained().take_records(output))
 }
 
-fn sorted(rows: impl IntoIterator<Item = String>) -> Vec<String> {
-    Vec::from_iter(BTreeSet::from_iter(rows))
+/// What takes the rows of the stacked operators.
+#[derive(Clone, Copy, Debug)]
+enum End {
+    Priced,
+    Latest,
+    Sums,
+    Windows,
 }
 
-#[test]
-fn a_row_gets_the_price_of_its_record_and_the_last_record_of_a_key_counts() {
-    use Step::*;
-    for seed in 0..std::env::var("STACKED_SEEDS").map_or(72, |it| it.parse().unwrap()) {
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let all = [Filter, Unnest, FirstTwo, Deduplication, Over, Lookup];
-        let steps = Vec::from_iter((0..=seed / 2 % 3).map(|_| all[rng.random_range(0..all.len())]));
-        let from = steps.iter().fold("SELECT * FROM t".into(), |it: String, by| by.around(&it));
-        let (output, query) = match seed % 2 {
-            0 => (
+impl End {
+    /// Its table, and the query that writes that.
+    fn around(self, from: &str) -> (&'static str, String) {
+        match self {
+            Self::Priced => (
                 "priced",
                 format!(
                     "SELECT n, cents FROM ({from}) a JOIN prices FOR SYSTEM_TIME AS OF a.arrival p ON p.k = MOD(a.k, {KEYS})"
                 ),
             ),
-            _ => ("latest", format!("SELECT k, n FROM ({from})")),
-        };
-        let sql = format!("{TABLES} INSERT INTO {output} {query}");
-        let job = if seed % 5 == 0 { cramped(job(&sql)) } else { job(&sql) };
-        let mut job = Scheduler::new(job, seed, 10);
-        // It keeps up, or finds all records waiting.
-        let steps_between = [400, 40, 0][rng.random_range(0..3)];
-        let records = log(&mut job, &mut rng, query.contains("prices"), steps_between);
-        let kept = steps.iter().fold(records, |records, it| it.apply(records));
-        let expected = match output {
-            "priced" => {
-                sorted(kept.iter().map(|it| format!(r#"{{"n":{},"cents":{}}}"#, it.n, it.cents)))
-            }
-            _ => {
-                let last = BTreeMap::from_iter(kept.iter().map(|it| (it.k, it.n)));
-                sorted(last.iter().map(|(k, n)| format!(r#"{{"k":{k},"n":{n}}}"#)))
-            }
-        };
-        assert_eq!(finish(&mut job, output), expected, "seed {seed}: {steps:?} into {output}");
+            Self::Latest => ("latest", format!("SELECT k, n FROM ({from})")),
+            Self::Sums => ("latest", format!("SELECT k, SUM(n) FROM ({from}) GROUP BY k")),
+            Self::Windows => (
+                "sums",
+                format!(
+                    "WITH stacked AS ({from}) SELECT k, SUM(n) FROM TUMBLE(TABLE stacked, DESCRIPTOR(arrival), INTERVAL '1' SECOND)
+                     GROUP BY k, window_start, window_end"
+                ),
+            ),
+        }
     }
+
+    fn apply(self, records: &[Record]) -> Vec<String> {
+        // By key and second.
+        let mut values = BTreeMap::<_, i64>::new();
+        for &Record { k, n, cents, .. } in records {
+            match self {
+                Self::Priced => _ = values.insert((n, 0), cents),
+                Self::Latest => _ = values.insert((k, 0), n),
+                Self::Sums => *values.entry((k, 0)).or_default() += n,
+                Self::Windows => *values.entry((k, cents / 10)).or_default() += n,
+            }
+        }
+        let [key, value] = if let Self::Priced = self { ["n", "cents"] } else { ["k", "n"] };
+        let rows = values.iter().map(|((k, _), v)| format!(r#"{{"{key}":{k},"{value}":{v}}}"#));
+        let mut rows = Vec::from_iter(rows);
+        rows.sort();
+        rows
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    /// The job keeps up with its input.
+    Live,
+    /// It finds all records waiting.
+    Backlog,
+    /// It has read them once, and is replaced by itself with `--reprocess`.
+    Reprocessed,
+    /// It falls behind, and has this many tasks more than it needs.
+    WithTasks(u32),
+}
+
+impl Way {
+    /// The rows of the output in the end, and the records that they are from.
+    fn run(self, sql: &str, output: &str, seed: u64) -> (Vec<String>, Vec<Record>) {
+        let mut spec = spec(sql);
+        if let Self::WithTasks(more) = self {
+            spec.tasks = Some(job(sql).holders().len() as u32 + more);
+        }
+        let job = Rehearsal::with(SQL, &spec).unwrap();
+        let mut job =
+            Scheduler::new(if seed.is_multiple_of(5) { cramped(job) } else { job }, seed, 10);
+        let steps_between = match self {
+            Self::Live | Self::Reprocessed => 400,
+            Self::WithTasks(_) => 40,
+            Self::Backlog => 0,
+        };
+        let has_prices = job.job().partitions("prices") > 0;
+        let records = log(&mut job, &mut SmallRng::seed_from_u64(seed), has_prices, steps_between);
+        if let Self::Reprocessed = self {
+            finish(&mut job, output, 5..10);
+            let again =
+                ReplacementSpec { job: JobSpec { partitions: None, ..spec }, reprocesses: true };
+            job.drained().replace_with(SQL, &again).unwrap();
+            job.run(2_000);
+        }
+        (finish(&mut job, output, 10..15), records)
+    }
+}
+
+#[test]
+fn a_row_gets_the_price_of_its_record_and_the_last_record_of_a_key_counts() {
+    use Step::*;
+    let mut windowed = 0;
+    for seed in 0..std::env::var("STACKED_SEEDS").map_or(72, |it| it.parse().unwrap()) {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let all = [Filter, Unnest, FirstTwo, Deduplication, Over, Lookup];
+        let steps = Vec::from_iter((0..=seed / 6 % 3).map(|_| all[rng.random_range(0..all.len())]));
+        let from = steps.iter().fold("SELECT * FROM t".into(), |it: String, by| by.around(&it));
+        let ends = [End::Priced, End::Latest, End::Sums, End::Priced, End::Latest, End::Windows];
+        let end = ends[seed as usize % ends.len()];
+        let (output, query) = end.around(&from);
+        let mut sql = format!("{TABLES} INSERT INTO {output} {query}");
+        if let End::Windows = end {
+            sql = sql.replace(", WATERMARK FOR ts AS ts", "");
+            // The rows of some operators have no time.
+            if refusal(&sql).is_some_and(|it| it.contains("is not the time of these rows")) {
+                continue;
+            }
+            windowed += 1;
+        }
+        let other_tasks = Way::WithTasks(rng.random_range(1..6));
+        for way in [Way::Live, Way::Backlog, Way::Reprocessed, other_tasks] {
+            let (rows, records) = way.run(&sql, output, seed);
+            let kept = steps.iter().fold(records, |records, it| it.apply(records));
+            assert_eq!(rows, end.apply(&kept), "seed {seed}: {steps:?} into {end:?}, {way:?}");
+        }
+    }
+    assert!(windowed > 2, "only {windowed} queries had windows");
 }
 
 fn firsts() -> String {
@@ -178,7 +259,7 @@ fn assert_found(job: &mut Rehearsal, rows: &[String]) {
 fn the_first_rows_of_a_key_of_two_columns_are_found_before_and_after_a_rescale() {
     let mut job = Scheduler::new(job(&firsts()), 1, 0);
     log(&mut job, &mut SmallRng::seed_from_u64(1), false, 100);
-    let rows = finish(&mut job, "firsts");
+    let rows = finish(&mut job, "firsts", 5..10);
     assert_found(job.drained(), &rows);
     job.job().rescale(9).unwrap();
     job.job().run();
@@ -198,7 +279,7 @@ fn an_old_job_with_misplaced_rows_is_resumed_by_its_statement_and_a_replacement_
 
     let mut job = Scheduler::new(third_version_job(&firsts()), 1, 0);
     log(&mut job, &mut SmallRng::seed_from_u64(1), false, 100);
-    finish(&mut job, "firsts");
+    finish(&mut job, "firsts", 5..10);
     let new = ReplacementSpec {
         job: JobSpec { partitions: None, ..spec(&firsts()) },
         reprocesses: false,
@@ -222,7 +303,7 @@ fn the_last_record_counts_among_the_items_of_a_table_with_a_key() {
             send(job.job(), "t", n, &[json!({"id": n, "n": n, "ks": [1]})]);
         }
         job.run(500);
-        assert_eq!(finish(&mut job, "latest"), [r#"{"k":1,"n":29}"#], "seed {seed}");
+        assert_eq!(finish(&mut job, "latest", 5..10), [r#"{"k":1,"n":29}"#], "seed {seed}");
     }
 }
 
