@@ -62,3 +62,12 @@ An ignored schema and a lost `key.format` are of this kind too. Switching there 
 **Faults that are not in a function.** These could be converted in principle, and are not. A `UNION` or `%` of wide decimals has the wrong type in the plan, and so in every stored row after it.
 Release 0.4.0's `AVG`, `TO_TIMESTAMP` and `TO_TIMESTAMP_LTZ` are stored as the casts and products that a user might have written. Its rekeyed tables and first rows by `PROCTIME()` use other operators, whose state lacks the rows' offsets.
 The way out of these is to [replace the job](replacing-a-job.md) by its own statement, which is planned anew. That keeps its place in its inputs, and the state of the operators that come out the same.
+
+## Telling an old job without a second binder
+
+Until format 23, each statement was bound twice, the second time as 0.5.0 did, through a thread-local switch in 13 places. That gave the exact plans of old jobs, and plans for old workers. No such worker runs any more, so it is gone.
+Stored plans run and are converted as before. A statement now resumes a job of 0.5.0 or earlier if today's plan is the stored one, or if the job has the same `INSERT` text and tables.
+
+- A job keeps the text of its `INSERT` alone. So a statement that names a view must give the same plan, or it is refused, and `tagline job start sql --name NAME` resumes the job.
+- Computed columns are compared by their names and operands. To compare them whole would refuse nearly every job with event time, since `TO_TIMESTAMP_LTZ` has changed. The command warns when it has gone by the text.
+- The tests of conversions keep the old plans in `sql/tests/sql/former-plans.txt`.

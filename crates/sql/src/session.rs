@@ -10,10 +10,9 @@ use tagline_stream::{JobSpec, UNCLEAR_UNIT, has_unclear_unit};
 
 use crate::bind::{self, Order, Relation, Startup, StreamSchema, Tables};
 use crate::error::{Result, SqlError, refuse};
-use crate::expr::binding_as_format_21;
 use crate::local::Select;
 use crate::parse::{Setting, Statement, excerpt, parse, with_line_feeds};
-use crate::plan::{FormerPlans, FormerResults, Node, Operator, Plan, Table, Version, Windows};
+use crate::plan::{Node, Operator, Plan, Table, Version, Windows};
 use crate::run::binary::{FORMAT_PARAM, KEY_FORMAT_PARAM};
 use crate::run::{PLAN_PARAM, QUERY_PARAM, TTL_PARAM};
 use crate::value::Zone;
@@ -56,8 +55,9 @@ pub struct Insert {
     pub startups: BTreeMap<String, Startup>,
     /// What its author should be told.
     pub warnings: Vec<String>,
-    /// There are none if earlier releases refused the query.
-    former_plans: Option<FormerPlans>,
+    plan: Plan,
+    /// Whether its text and its tables say all that it does, since it names no view and is not cut short.
+    is_said_by_text: bool,
     /// That of release 0.6.0, in which rows that expire have no hidden keys.
     third_version_plan: String,
     /// The newest version that its session can make.
@@ -67,16 +67,25 @@ pub struct Insert {
 impl Insert {
     /// Whether a job with these parameters runs the same query.
     pub fn has_plan_of(&self, params: &tagline_stream::Params) -> bool {
-        let is_same_text = params.get(QUERY_PARAM) == self.spec.params.get(QUERY_PARAM);
+        let is_same = |name| params.get(name) == self.spec.params.get(name);
         params.get(PLAN_PARAM).is_some_and(|plan| {
             Version::of(plan) <= Some(self.version)
-                && [FORMAT_PARAM, KEY_FORMAT_PARAM]
-                    .iter()
-                    .all(|&it| params.get(it) == self.spec.params.get(it))
+                && is_same(FORMAT_PARAM)
+                && is_same(KEY_FORMAT_PARAM)
                 && (Version::is_same_layout(plan, &self.spec.params[PLAN_PARAM])
                     || *plan == self.third_version_plan
-                    || self.former_plans.as_ref().is_some_and(|it| it.include(plan, is_same_text)))
+                    || self.plan.was_stored_as(plan)
+                    || self.has_only_text_of(params))
         })
+    }
+
+    /// Whether a job with these parameters has its text and its tables, and a plan that a release before 0.6.0 has made
+    /// otherwise. A change in how a column is computed may then go unnoticed.
+    pub fn has_only_text_of(&self, params: &tagline_stream::Params) -> bool {
+        let is_alike = |it: &String| !self.plan.was_stored_as(it) && self.plan.has_tables_of(it);
+        self.is_said_by_text
+            && params.get(QUERY_PARAM) == self.spec.params.get(QUERY_PARAM)
+            && params.get(PLAN_PARAM).is_some_and(is_alike)
     }
 
     /// Whether it writes its keys as Avro or Protobuf. Their partitions then go by their JSON, and not by their bytes.
@@ -97,13 +106,8 @@ impl Insert {
     /// The plan for a new job in a cluster of this format, or else the format that it needs.
     pub fn plan_for(&self, format: u32) -> std::result::Result<&String, u32> {
         let plan = &self.spec.params[PLAN_PARAM];
-        if Version::of(plan) == Some(Version::Fourth) && format < Version::Fourth.format() {
-            return Err(Version::Fourth.format());
-        } else if format >= Version::Third.format() {
-            return Ok(plan);
-        }
-        let plan = self.former_plans.as_ref().map(|it| &it.second);
-        plan.filter(|it| FormerResults::of(it, false).is_none()).ok_or(Version::Third.format())
+        let needed = Version::of(plan).expect("it was just stored").format();
+        if format < needed { Err(needed) } else { Ok(plan) }
     }
 }
 
@@ -111,8 +115,6 @@ impl Insert {
 #[derive(Clone, Default)]
 pub struct Session {
     tables: Tables,
-    /// The same as earlier releases bound them.
-    former_tables: Tables,
     spec: JobSpec,
     standbys: Option<u32>,
     taken_over: Vec<String>,
@@ -128,10 +130,9 @@ pub struct Session {
 }
 
 impl Session {
-    /// A session for each earlier version of plans, which accepts what is now refused. They are only for resuming jobs.
-    pub fn of_earlier_releases() -> [Self; 3] {
-        [Version::Second, Version::First, Version::Third]
-            .map(|version| Self { version, ..Self::default() })
+    /// Sessions that accept what 0.6.0 did, and the syntax that 0.4.0 did. They are only for resuming jobs.
+    pub fn of_earlier_releases() -> [Self; 2] {
+        [Version::Third, Version::First].map(|version| Self { version, ..Self::default() })
     }
 
     /// The streams whose schemas the tables in these statements would take their columns from.
@@ -162,16 +163,23 @@ impl Session {
                 let mut action = next.statement(statement, span).map_err(|it| it.or_at(span));
                 if let Ok(Some(Action::Insert(insert))) = &mut action {
                     let shown = format!("{:.MAX_SHOWN_CHARS$}", excerpt(text, span));
+                    insert.is_said_by_text =
+                        shown.chars().count() < MAX_SHOWN_CHARS && !next.may_name_a_view(&shown);
                     insert.spec.params.insert(QUERY_PARAM.into(), shown);
                 }
                 action.transpose()
             };
             let statements = parse(text, self.version == Version::First)?;
-            let all = || statements.into_iter().filter_map(prepare).collect::<Result<_>>();
-            if self.version >= Version::Third { all() } else { binding_as_format_21(all) }
+            statements.into_iter().filter_map(prepare).collect::<Result<_>>()
         };
         let actions = on_large_stack(prepare);
         actions.inspect(|_| *self = next).map_err(|error| error.within(text))
+    }
+
+    fn may_name_a_view(&self, statement: &str) -> bool {
+        let statement = statement.to_lowercase();
+        let mut views = self.tables.0.iter().filter(|(_, (_, table))| table.is_none());
+        views.any(|(name, _)| name.contains('`') || statement.contains(name))
     }
 
     fn statement(&mut self, statement: Statement, span: Span) -> Result<Option<Action>> {
@@ -191,7 +199,6 @@ impl Session {
                 self.create(&name, if_not_exists, |tables| Ok((tables.query(&query)?, None)))?
             }
             Statement::Drop { name, if_exists } => {
-                self.former_tables.0.remove(&name.value.to_lowercase());
                 if self.tables.0.remove(&name.value.to_lowercase()).is_none() && !if_exists {
                     return refuse(name.span, format!("there is no table or view {name}"));
                 }
@@ -223,12 +230,10 @@ impl Session {
         &mut self,
         name: &Ident,
         if_not_exists: bool,
-        bind: impl Fn(&Tables) -> Result<(Relation, Option<Table>)>,
+        bind: impl FnOnce(&Tables) -> Result<(Relation, Option<Table>)>,
     ) -> Result<()> {
         let (key, entry) = (name.value.to_lowercase(), bind(&self.tables)?);
         if self.tables.get(name).is_err() {
-            let former = binding_as_format_21(|| bind(&self.former_tables));
-            self.former_tables.0.extend(former.map(|it| (key.clone(), it)));
             self.tables.0.insert(key, entry);
         } else if !if_not_exists {
             let reason = format!("there is a table or view {name} already; DROP it first");
@@ -324,9 +329,6 @@ impl Session {
                 true => refuse(span, UNKNOWN_FIRST_ROWS),
                 false if plan.expires_by_two_times() => refuse(span, TWO_TIMES),
                 false if plan.root.lacks_order_of_arrival() => refuse(span, UNKNOWN_ARRIVAL),
-                false if !plan.fits(self.version) => {
-                    refuse(span, "earlier releases could not run this query")
-                }
                 false if self.version < Version::Fourth => Ok(plan),
                 false => plan.check_needs().map(|()| plan).or_else(|why| refuse(span, why)),
             }
@@ -360,24 +362,11 @@ impl Session {
         };
         let (root, sink) = bind::fit(result, table, &name, &columns)?;
         let job = self.spec.name.clone().unwrap_or_else(|| sink.stream.clone());
-        let former_plans = binding_as_format_21(|| {
-            let table = self.former_tables.get(&name).ok()?.1.clone()?;
-            let result = self.former_tables.query(&query).ok()?;
-            let (root, sink) = bind::fit(result, table, &name, &columns).ok()?;
-            let plan = plan(root.clone(), sink, &job).ok().filter(|it| it.fits(Version::Second))?;
-            Some(FormerPlans::new(plan, root))
-        });
         let mut plan = plan(root, sink, &job)?;
         let third_version_plan = plan.to_stored(Version::Third);
         if self.version >= Version::Fourth {
             plan.tell_expiring_rows_apart();
             plan.choose_version();
-        }
-        // An earlier version of plans would drop the format.
-        let reads_changes = !plan.debezium_streams().is_empty();
-        let former_plans = former_plans.filter(|_| !reads_changes);
-        if reads_changes && self.version < Version::Third {
-            return refuse(span, "earlier releases did not read Debezium's change events");
         }
         if is_explained {
             return Ok(explained(&plan));
@@ -393,7 +382,7 @@ impl Session {
         let mut spec =
             JobSpec { name: Some(job), standbys: standbys.unwrap_or(0), ..self.spec.clone() };
         spec.params = self.params_for(&plan);
-        spec.params.insert(PLAN_PARAM.into(), plan.to_stored(self.version));
+        spec.params.insert(PLAN_PARAM.into(), plan.to_stored(self.version.max(Version::Third)));
         let formats =
             [(FORMAT_PARAM, plan.sink.format), (KEY_FORMAT_PARAM, plan.sink.key_encoding)];
         for (param, format) in formats.into_iter().filter(|it| it.1 != Default::default()) {
@@ -408,7 +397,8 @@ impl Session {
             taken_over: self.taken_over.clone(),
             startups: plan.root.startups(),
             warnings,
-            former_plans,
+            plan,
+            is_said_by_text: false,
             third_version_plan,
             version: self.version,
         })))
@@ -441,7 +431,7 @@ fn plan(mut root: Node, sink: Table, job: &str, span: Span) -> Result<Plan> {
     } else if tables.iter().any(|it| it.stream == sink.stream) {
         return refuse(span, "a query cannot write a stream that it reads");
     }
-    root.prune(false);
+    root.prune();
     root.wait_for_first_rows();
     let is_session =
         |it: &&Node| matches!(it.operator, Operator::WindowAggregate(Windows::Sessions { .. }, _));

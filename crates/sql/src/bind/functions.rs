@@ -4,8 +4,8 @@ use super::operators::{Checked, arithmetic, case, compare, uniform, unify_choice
 use super::zone::instant_type;
 use super::{Typed, nested};
 use crate::expr::{
-    Arithmetic, Comparison, Expr, Function, Hash, Math, Pattern, Regexp, RegexpFunction, Rounding,
-    TextFunction, binds_as_format_21,
+    Arithmetic, Comparison, Expr, Function, Hash, Math, Regexp, RegexpFunction, Rounding,
+    TextFunction,
 };
 use crate::value::decimal::MAX_PRECISION;
 use crate::value::time::DAY_MS;
@@ -81,11 +81,6 @@ pub(super) fn call(name: &str, args: Vec<Typed>) -> Checked {
 
 /// The time of a count whose unit is ten to the power of `places` milliseconds.
 fn epoch_time(count: Typed, places: u32) -> Checked {
-    if binds_as_format_21() {
-        let unit_ms = Typed::new(Expr::integer(10_i64.pow(places)), INT);
-        let ms = arithmetic(Arithmetic::Multiply, count, unit_ms)?;
-        return Ok(Typed::new(ms.cast(Type::BIGINT).expr, instant_type()));
-    }
     let function = Function::EpochTime(places as i32 - i32::from(count.ty.scale()));
     Ok(Typed::call(function, [count.expr], instant_type()))
 }
@@ -94,22 +89,9 @@ fn epoch_time(count: Typed, places: u32) -> Checked {
 fn regexp(function: RegexpFunction, pattern: &Typed, texts: Vec<Typed>, ty: Type) -> Checked {
     let text = constant_text(pattern)?;
     let group = if let RegexpFunction::Extract(group) = function { group } else { 0 };
-    let (groups, function) = if binds_as_format_21() {
-        let pattern = Pattern::try_from(text)?;
-        (
-            pattern.groups(),
-            Function::Text(match function {
-                RegexpFunction::Matches => TextFunction::Matches(pattern),
-                RegexpFunction::Extract(_) => TextFunction::Extract(pattern, group),
-                RegexpFunction::Replace => TextFunction::ReplaceMatches(pattern),
-            }),
-        )
-    } else {
-        let regexp = Regexp::try_from(text)?;
-        (regexp.groups(), Function::Regexp((function, Box::new(regexp))))
-    };
-    match group < groups {
-        true => uniform(function, texts, Type::Text, ty),
+    let regexp = Regexp::try_from(text)?;
+    match group < regexp.groups() {
+        true => uniform(Function::Regexp((function, Box::new(regexp))), texts, Type::Text, ty),
         false => Err(format!("the pattern has no group {group}")),
     }
 }
@@ -216,12 +198,12 @@ pub(super) fn round(rounding: Rounding, value: Typed, places: i64) -> Checked {
         Type::Decimal(precision, scale) => {
             let kept = places.clamp(0, scale.into()) as u8;
             let precision = match rounding {
-                Rounding::Down | Rounding::Up if !binds_as_format_21() => precision,
-                _ if places >= scale.into() && !binds_as_format_21() => precision,
+                Rounding::Down | Rounding::Up => precision,
+                _ if places >= scale.into() => precision,
                 _ => (precision - scale + kept + 1).min(MAX_PRECISION),
             };
             let ty = Type::Decimal(precision, kept);
-            if rounding == Rounding::Nearest && !binds_as_format_21() {
+            if rounding == Rounding::Nearest {
                 // The places go at once, since at its own scale a number that is rounded up may not fit.
                 let mut digits = value.expr;
                 digits.shift((places as i32 - i32::from(scale)).min(0));
@@ -261,8 +243,7 @@ pub(super) fn round_time(rounding: Rounding, time: Typed, unit: &str) -> Checked
         let distance = Typed::call(subtract, [rounded.expr, local.expr], Type::Interval);
         return Ok(Typed::call(add, [time.expr, distance.expr], zoned));
     }
-    let ty =
-        if time.ty == Type::Date && !binds_as_format_21() { Type::Date } else { Type::Timestamp };
+    let ty = if time.ty == Type::Date { Type::Date } else { Type::Timestamp };
     Ok(Typed::call(Function::Round(rounding), [time.widen(Type::Timestamp)?, length_of(unit)?], ty))
 }
 

@@ -8,7 +8,7 @@ use sqlparser::tokenizer::Span;
 use super::from::Source;
 use super::{Column, time_of};
 use crate::error::{Result, refuse};
-use crate::expr::{Comparison, Expr, Function, binds_as_format_21};
+use crate::expr::{Comparison, Expr, Function};
 use crate::plan::{Join, Node, Operator};
 
 pub(super) struct Joined {
@@ -91,7 +91,7 @@ pub(super) fn guarded(
 ) -> Expr {
     let guards = conditions.iter().filter(|it| is_of_its_side(it) && !it.may_fail());
     let guards = Vec::from_iter(guards.cloned());
-    match key.may_fail() && !guards.is_empty() && !binds_as_format_21() {
+    match key.may_fail() && !guards.is_empty() {
         true => Function::Case.of([Function::And.of(guards), key, Expr::NULL]),
         false => key,
     }

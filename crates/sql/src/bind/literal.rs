@@ -6,7 +6,7 @@ use sqlparser::tokenizer::Span;
 use super::zone::instant_type;
 use super::{Typed, nested};
 use crate::error::{Result, SqlError, refuse};
-use crate::expr::{Expr, binds_as_format_21};
+use crate::expr::Expr;
 use crate::value::decimal::{self, MAX_PRECISION};
 use crate::value::time::Unit;
 use crate::value::{Nested, Type, Value, cast};
@@ -96,7 +96,7 @@ pub(super) fn value(literal: &ast::ValueWithSpan) -> Result<Typed> {
                 Err(_) if text.contains(['e', 'E']) => Type::Double,
                 Err(_) if digits <= MAX_PRECISION.into() => {
                     // As in Flink, there is room for a digit before the point.
-                    let least = if binds_as_format_21() { 1 } else { fraction.len() + 1 };
+                    let least = fraction.len() + 1;
                     let precision = (digits.max(least) as u8).min(MAX_PRECISION);
                     Type::Decimal(precision, fraction.len() as u8)
                 }

@@ -34,7 +34,7 @@ pub(crate) use table::{fit, stream_of, table};
 pub(crate) use zone::set_zone;
 
 use crate::error::{Result, refuse};
-use crate::expr::{Arithmetic, Expr, Function, binds_as_format_21};
+use crate::expr::{Arithmetic, Expr, Function};
 use crate::names::is_same_name;
 use crate::plan::{Node, Table};
 use crate::value::{Type, Value};
@@ -56,11 +56,7 @@ impl Typed {
         let args = args.into();
         let is_constant = args.iter().all(|it| matches!(it, Expr::Literal(_)));
         let call = function.of(args);
-        let value = match is_constant {
-            true if binds_as_format_21() => call.constant_in_format_21(),
-            true => call.eval(&[]).ok().map(|it| it.into_owned()),
-            false => None,
-        };
+        let value = is_constant.then(|| call.eval(&[]).ok().map(|it| it.into_owned())).flatten();
         Self::new(value.map_or(call, Expr::Literal), ty)
     }
 

@@ -1,7 +1,7 @@
 //! The types of operators' results, and the conversions that their operands need. Decimals follow Flink's rules.
 
 use super::{Typed, nested};
-use crate::expr::{Arithmetic, Comparison, DecimalSum, Expr, Function, binds_as_format_21};
+use crate::expr::{Arithmetic, Comparison, DecimalSum, Expr, Function};
 use crate::value::decimal::MAX_PRECISION;
 use crate::value::time::DAY_MS;
 use crate::value::{Type, Value, cast};
@@ -69,8 +69,7 @@ pub(super) fn test(function: Function, args: Vec<Typed>) -> Checked {
     let digits = typed.map(|it| it.ty.digits()).try_fold((0, 0), |most, digits| {
         digits.map(|(whole, scale)| (whole.max(most.0), scale.max(most.1)))
     });
-    let Some((_, scale)) = digits.filter(|it| it.0 + it.1 > MAX_PRECISION && !binds_as_format_21())
-    else {
+    let Some((_, scale)) = digits.filter(|it| it.0 + it.1 > MAX_PRECISION) else {
         let types = Vec::from_iter(args.iter().map(|it| it.ty).filter(|it| it.nested().is_some()));
         let (args, common) = unify(args)?;
         types.into_iter().try_for_each(|it| nested::check_exact(it, common))?;
@@ -159,11 +158,6 @@ pub(super) fn arithmetic(operator: Arithmetic, left: Typed, right: Typed) -> Che
             };
             let places = i32::from(ty.scale()) - natural_scale;
             call(left.into_decimal(), right.into_decimal(), places, ty)
-        }
-        (.., Some(common)) if binds_as_format_21() => {
-            let (whole, scale) = common.digits().expect("it is a decimal");
-            let ty = Type::decimal(whole + 1, scale).common(common).expect("both are decimals");
-            call(left.cast(common), right.cast(common), 0, ty)
         }
         (.., Some(_)) => {
             let [(whole, scale), (its_whole, its_scale)] =

@@ -6,7 +6,7 @@ use super::expr::{Binder, Call};
 use super::order::sort_key;
 use super::{Column, nested, time_of};
 use crate::error::{Result, SqlError};
-use crate::expr::{Comparison, Expr, Function, binds_as_format_21};
+use crate::expr::{Comparison, Expr, Function};
 use crate::plan::{Node, Operator, TopN};
 use crate::value::Value;
 
@@ -67,8 +67,7 @@ impl<'a> RowNumber<'a> {
             .enumerate()
             .find_map(|(key, expr)| Some((key, time_of(expr, columns).filter(|_| can_close)?)));
         let time_key = keys.iter().position(|expr| time_of(expr, columns).is_some());
-        let time_key =
-            time_key.filter(|_| is_first_to_arrive && !can_close && !binds_as_format_21());
+        let time_key = time_key.filter(|_| is_first_to_arrive && !can_close);
         // A window's rows come out at its last millisecond.
         if window.is_none_or(|(_, (_, least, most))| least < most) {
             for (at, column) in columns.iter_mut().enumerate() {

@@ -13,7 +13,6 @@ mod text;
 use serde::{Deserialize, Serialize};
 use tagline_log::format::VariantSince;
 
-pub(crate) use former::{binding_as_format_21, binds_as_format_21};
 pub(crate) use hash::Hash;
 pub(crate) use nested::NestedFunction;
 pub(crate) use numbers::{Arithmetic, DecimalSum, Math, Rounding};

@@ -145,11 +145,6 @@ impl Pattern {
     pub(super) fn as_str(&self) -> &str {
         &self.1
     }
-
-    /// How many groups it has, with the whole match.
-    pub fn groups(&self) -> usize {
-        self.0.captures_len()
-    }
 }
 
 impl TryFrom<String> for Pattern {

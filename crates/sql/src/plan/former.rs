@@ -6,7 +6,6 @@
 
 use super::{Join, Lookup, Node, Operator, Origin, Plan, Version};
 use crate::expr::{Expr, Function};
-use crate::value::Type;
 
 /// What the job of an earlier plan is converted to.
 pub(crate) struct Correction {
@@ -108,21 +107,6 @@ impl Plan {
             self.root.visit_mut(&mut |node| node.exprs().for_each(keep));
         }
         is_needed
-    }
-
-    /// Drops all that tells a date from a timestamp. The first version took a date plus some days for a timestamp.
-    pub(super) fn treat_dates_as_timestamps(&mut self) {
-        self.root.visit_mut(&mut |node| {
-            node.exprs().for_each(Expr::treat_dates_as_timestamps);
-            match &mut node.operator {
-                Operator::Project(exprs) => *node = node.inputs.remove(0).project(exprs.clone()),
-                Operator::Scan(table) | Operator::Versions(table) => {
-                    let computed = table.columns.iter_mut().filter(|it| it.1 != Origin::Field);
-                    computed.for_each(|(field, _)| field.ty = Type::Null);
-                }
-                _ => {}
-            }
-        });
     }
 
     /// Visits the expressions that are computed again when a row is retracted.

@@ -28,7 +28,7 @@ pub(crate) use expansion::MAX_OVERLAP;
 pub(crate) use former::Correction;
 pub(crate) use properties::Provenance;
 pub use stored::{CONVERT_PARAM, FormerResults, plan_fields};
-pub(crate) use stored::{FormerPlans, StoredPlan, Version};
+pub(crate) use stored::{StoredPlan, Version};
 pub(crate) use table::{Origin, Table};
 pub(crate) use upsert::UpsertKey;
 

@@ -8,20 +8,14 @@ use crate::expr::Expr;
 type Columns = BTreeSet<usize>;
 
 impl Node {
-    /// Releases before format 21 kept the arguments of all aggregates.
-    pub fn prune(&mut self, keeps_aggregates: bool) {
+    pub fn prune(&mut self) {
         // All scans of a stream share one reader.
         let mut by_stream = BTreeMap::new();
-        self.keep_only((0..self.width).collect(), keeps_aggregates, &mut by_stream);
+        self.keep_only((0..self.width).collect(), &mut by_stream);
         self.prune_scans(&by_stream);
     }
 
-    fn keep_only(
-        &mut self,
-        mut used: Columns,
-        keeps_aggregates: bool,
-        by_stream: &mut BTreeMap<String, Columns>,
-    ) {
+    fn keep_only(&mut self, mut used: Columns, by_stream: &mut BTreeMap<String, Columns>) {
         match &mut self.operator {
             Operator::Scan(table) | Operator::Versions(table) => {
                 used.extend(
@@ -42,7 +36,7 @@ impl Node {
                 used = exprs.iter().flat_map(Expr::columns).collect();
             }
             Operator::WindowAggregate(_, aggregates) | Operator::Aggregate(aggregates) => {
-                let is_read = |at: &usize| keeps_aggregates || used.contains(&(self.keys + at));
+                let is_read = |at: &usize| used.contains(&(self.keys + at));
                 used = (0..aggregates.len()).filter(is_read).collect();
             }
             Operator::Join(join) => used.extend(join.condition.columns()),
@@ -62,7 +56,7 @@ impl Node {
         for input in &mut self.inputs {
             let width = input.width - self.keys;
             let own = used.range(start..start + width).map(|at| at - start);
-            input.keep_only(own.chain(width..input.width).collect(), keeps_aggregates, by_stream);
+            input.keep_only(own.chain(width..input.width).collect(), by_stream);
             start += if self.operator == Operator::Union { 0 } else { width };
         }
     }

@@ -12,8 +12,7 @@ use serde::{Deserialize, Serialize};
 use tagline_batch::KeyFormat;
 use tagline_log::format::in_format;
 
-use super::{Correction, Node, Operator, Plan};
-use crate::expr::Expr;
+use super::{Correction, Operator, Plan, Table};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Version {
@@ -100,20 +99,15 @@ impl Additions {
 }
 
 impl Plan {
-    /// Its text in this version, or at least in the second.
+    /// Its text in this version, which is not the first.
     pub fn to_stored(&self, version: Version) -> String {
         let version = if self.is_of_fourth_version { version } else { version.min(Version::Third) };
         match self.debezium_streams() {
             streams if streams.is_empty() || version < Version::Third => {
-                encode(version.max(Version::Second), &(self, Additions::of(self)))
+                encode(version, &(self, Additions::of(self)))
             }
             streams => encode(version, &(self, Additions::of(self), streams)),
         }
-    }
-
-    /// Whether this version has all that it uses.
-    pub fn fits(&self, version: Version) -> bool {
-        in_format(version.format(), || postcard::to_stdvec(self)).is_ok()
     }
 
     /// The streams whose records it reads as change events.
@@ -121,37 +115,40 @@ impl Plan {
         let tables = self.root.tables().chain(self.root.versioned_tables());
         tables.filter(|it| it.is_debezium).map(|it| it.stream.as_str()).collect()
     }
-}
 
-/// What earlier releases stored for one query.
-pub(crate) struct FormerPlans {
-    pub second: String,
-    /// That of release 0.5.0 in a cluster of format 20.
-    first: String,
-    /// That of release 0.4.0.
-    first_released: String,
-}
-
-impl FormerPlans {
-    /// Takes a plan that was [bound as in format 21](crate::expr::binding_as_format_21), and its root before pruning.
-    pub fn new(mut plan: Plan, mut root: Node) -> Self {
-        let second = plan.to_stored(Version::Second);
-        plan.root.visit_mut(&mut |node| node.exprs().for_each(Expr::use_former_functions));
-        let first = encode(Version::First, &plan);
-        root.visit_mut(&mut |node| node.exprs().for_each(Expr::fold_as_formerly));
-        root.prune(true);
-        Self { second, first, first_released: encode(Version::First, &Plan { root, ..plan }) }
+    /// Whether a release before 0.6.0 has stored just this plan as `text`.
+    pub fn was_stored_as(&self, text: &str) -> bool {
+        match Version::of(text) {
+            _ if !self.fits_second_version() => false,
+            Some(Version::First) => encode(Version::First, self) == text,
+            Some(Version::Second) => self.to_stored(Version::Second) == text,
+            _ => false,
+        }
     }
 
-    /// If a job has the very same statement, its plan may also have timestamps where the query now has dates.
-    pub fn include(&self, plan: &str, is_same_text: bool) -> bool {
-        let without_dates = |text| {
-            let mut plan = decode(text).filter(|_| Version::of(text) == Some(Version::First))?;
-            plan.treat_dates_as_timestamps();
-            Some(plan)
+    /// Whether the plan that such a release has stored as `text` reads and writes tables that are declared like its own.
+    pub fn has_tables_of(&self, text: &str) -> bool {
+        let Some(version) = Version::of(text).filter(|&it| it < Version::Third) else {
+            return false;
         };
-        [&*self.second, &self.first, &self.first_released].contains(&plan)
-            || is_same_text && without_dates(plan) == without_dates(&self.first_released)
+        let is_alike = |(own, old): (&Table, &Table)| {
+            own.is_declared_like(old)
+                && (version == Version::First || own.key_format == old.key_format)
+        };
+        decode(text).is_some_and(|old| {
+            let [own, old] = [self, &old].map(|plan| {
+                let read = plan.root.tables().chain(plan.root.versioned_tables());
+                Vec::from_iter(read.chain([&plan.sink]))
+            });
+            own.len() == old.len() && own.into_iter().zip(old).all(is_alike)
+        }) && !self.expires
+            && self.debezium_streams().is_empty()
+    }
+
+    /// Whether that version has all that it uses.
+    fn fits_second_version(&self) -> bool {
+        in_format(Version::Second.format(), || postcard::to_stdvec(self)).is_ok()
+            && self.debezium_streams().is_empty()
     }
 }
 

@@ -7,6 +7,7 @@ use tagline_stream::schema::OutputFormat;
 
 use crate::expr::Expr;
 use crate::names::is_same_name;
+use crate::value::Type;
 use crate::value::json::Field;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +47,27 @@ impl Table {
         self.columns
             .iter()
             .any(|it| ["before", "after"].iter().any(|name| is_same_name(&it.0.name, name)))
+    }
+
+    /// Whether the two say the same of their stream, as far as both queries need it. Releases differ in the functions and
+    /// types that they give a computed column, so that must only have the same name and operands.
+    pub fn is_declared_like(&self, other: &Self) -> bool {
+        let is_alike = |(one, other): (&(Field, Origin), &(Field, Origin))| {
+            let is_time = |it: &Field| matches!(it.ty, Type::Date | Type::Timestamp);
+            one.0.name == other.0.name
+                && match (&one.1, &other.1) {
+                    (Origin::Computed(one), Origin::Computed(other)) => {
+                        one.columns() == other.columns()
+                    }
+                    (Origin::Unused, Origin::Unused) if is_time(&one.0) => is_time(&other.0),
+                    (Origin::Unused, _) | (_, Origin::Unused) => one.0 == other.0,
+                    _ => one == other,
+                }
+        };
+        let rest = |it: &Self| (it.idle_timeout_ms, it.watermark, it.columns.len());
+        (&self.stream, &self.primary_key, rest(self))
+            == (&other.stream, &other.primary_key, rest(other))
+            && self.columns.iter().zip(&other.columns).all(is_alike)
     }
 
     /// Whether the keys that are written to it are bare values, and not JSON objects.

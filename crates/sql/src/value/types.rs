@@ -7,7 +7,6 @@ use tagline_log::format::VariantSince;
 
 use super::decimal::MAX_PRECISION;
 use super::{NestedType, Zone};
-use crate::expr::binds_as_format_21;
 
 /// A decimal that has too many digits keeps at least so many after its point.
 const KEPT_SCALE: u8 = 6;
@@ -95,10 +94,7 @@ impl Type {
             _ => {
                 let (one, other) = self.digits().zip(other.digits())?;
                 let (whole, scale) = (one.0.max(other.0), one.1.max(other.1));
-                match binds_as_format_21() {
-                    true => Self::Decimal((whole + scale).min(MAX_PRECISION), scale),
-                    false => Self::decimal(whole, scale),
-                }
+                Self::decimal(whole, scale)
             }
         })
     }

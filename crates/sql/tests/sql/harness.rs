@@ -50,7 +50,7 @@ pub fn third_version_job(sql: &str) -> Rehearsal {
 }
 
 pub fn third_version_spec(sql: &str) -> JobSpec {
-    let [.., session] = Session::of_earlier_releases();
+    let [session, _] = Session::of_earlier_releases();
     spec_in(session, sql)
 }
 

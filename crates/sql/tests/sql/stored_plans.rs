@@ -1,7 +1,7 @@
 //! Jobs whose plans are of earlier versions.
 
 use serde_json::json;
-use tagline_sql::{Action, FormerResults, PLAN_PARAM, SQL, Session};
+use tagline_sql::{Action, FormerResults, PLAN_PARAM, QUERY_PARAM, SQL, Session};
 use tagline_stream::{JobSpec, Rehearsal};
 
 use crate::harness::{contents, spec};
@@ -10,13 +10,22 @@ fn keeps_former_results(plan: &str) -> bool {
     FormerResults::of(plan, false).is_some()
 }
 
-/// The job of release 0.5.0 for a query, with its plan marked as one of this version.
+/// The job of release 0.5.0 for a query, with its plan marked as one of this version. Each line of the file has a query
+/// with its spaces squeezed, and that plan.
 pub fn old_spec(sql: &str, version: &str) -> JobSpec {
-    let actions = Session::of_earlier_releases()[0].prepare(sql).unwrap();
-    let [Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
-    let mut spec = JobSpec { partitions: Some(1), ..insert.spec.clone() };
-    spec.params.get_mut(PLAN_PARAM).unwrap().replace_range(..2, version);
-    spec
+    let query = Vec::from_iter(sql.split_whitespace()).join(" ");
+    let mut lines = include_str!("former-plans.txt").lines().filter_map(|it| it.split_once('\t'));
+    let (_, plan) = lines.find(|it| it.0 == query).expect("the file has its plan");
+    with_plan(sql, &format!("{version}{}", &plan[2..]))
+}
+
+/// The job that has this statement's text and settings, and this plan.
+fn with_plan(sql: &str, plan: &str) -> JobSpec {
+    let text = sql[sql.find("INSERT").expect("it is an INSERT")..].to_owned();
+    let params = [(PLAN_PARAM.into(), plan.into()), (QUERY_PARAM.into(), text)].into();
+    let tasks =
+        sql.split_once("SET 'tasks' = '").and_then(|it| it.1.split_once('\'')?.0.parse().ok());
+    JobSpec { params, tasks, partitions: Some(1), name: Some("r".into()), ..JobSpec::default() }
 }
 
 fn resumes(mut session: Session, sql: &str, job: &JobSpec) -> bool {
@@ -32,17 +41,10 @@ fn a_job_of_format_21_is_resumed_and_corrected_unless_its_state_depends_on_a_fau
         let [sql, plan, fate, value] = Vec::from_iter(line.split('\t'))[..] else {
             panic!("{line}")
         };
-        let mut old = old_spec(sql, "2.");
-        old.params.insert(PLAN_PARAM.into(), plan.into());
-        let [earlier, ..] = Session::of_earlier_releases();
-        assert!(resumes(earlier, sql, &old), "{sql}");
+        let old = with_plan(sql, plan);
         assert_eq!(resumes(Session::default(), sql, &old), fate != "refused", "{sql}");
         assert!(!resumes(Session::default(), &sql.replace("a DECIMAL(12", "a DECIMAL(13"), &old));
         assert_eq!(keeps_former_results(plan), fate == "kept", "{sql}");
-        if let Ok([Action::Insert(new)]) = Session::default().prepare(sql).as_deref() {
-            let expected = if fate == "kept" { Err(22) } else { Ok(plan) };
-            assert_eq!(new.plan_for(21).map(String::as_str), expected, "{sql}");
-        }
 
         let mut job = Rehearsal::in_format(21, &[], SQL, &old).unwrap();
         let w = format!("5{:037}", 0);
@@ -51,6 +53,20 @@ fn a_job_of_format_21_is_resumed_and_corrected_unless_its_state_depends_on_a_fau
         let values = job.take::<serde_json::Value>("r");
         assert_eq!(values.last().map_or("", |it| it["v"].as_str().unwrap()), value, "{sql}");
     }
+}
+
+#[test]
+fn an_old_job_is_known_by_its_text_only_if_that_says_all_that_it_does() {
+    let line = include_str!("second-version-plans.txt").lines().next().unwrap();
+    let [sql, plan, ..] = Vec::from_iter(line.split('\t'))[..] else { panic!("{line}") };
+    let resumes =
+        |sql: &str, stored: &str| resumes(Session::default(), sql, &with_plan(stored, plan));
+    assert!(resumes(sql, sql));
+    assert!(!resumes(&sql.replace("0.30", "0.31"), sql));
+    let over_view = sql
+        .replace("FROM t", "FROM few")
+        .replace("INSERT", "CREATE VIEW few AS SELECT * FROM t WHERE k > 5; INSERT");
+    assert!(!resumes(&over_view, &over_view));
 }
 
 #[test]

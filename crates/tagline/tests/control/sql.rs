@@ -122,7 +122,7 @@ fn a_script_with_a_hint_still_resumes_the_job_that_an_earlier_release_made_of_it
     assert!(run(&hinted).is_err());
     let actions = tagline_sql::Session::default().prepare(plain).unwrap();
     let [tagline_sql::Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
-    let plan = format!("plan={}", insert.plan_for(21).unwrap().replacen("2.", "1.", 1));
+    let plan = format!("plan={}", insert.plan_for(22).unwrap().replacen("3.", "1.", 1));
     let text = format!("sql={}", insert.spec.params[tagline_sql::QUERY_PARAM]);
     cluster
         .cli()
@@ -246,14 +246,27 @@ fn a_job_takes_a_stream_from_its_producers_only_if_it_is_told_to() {
 #[test]
 fn finishing_an_upgrade_names_the_jobs_that_keep_former_results_until_they_are_converted() {
     let cluster = LocalCluster::start(TAGLINE, &Layout::default()).unwrap();
-    let [kept, _] = [("kept", "SELECT DISTINCT"), ("corrected", "SELECT")].map(|(name, select)| {
-        let sql = format!(
-            "CREATE TABLE a (s STRING); CREATE TABLE {name} (s STRING); INSERT INTO {name} {select} REGEXP_EXTRACT(s, '.$') FROM a"
-        );
-        let actions = tagline_sql::Session::of_earlier_releases()[0].prepare(&sql).unwrap();
-        let [tagline_sql::Action::Insert(insert)] = &actions[..] else { panic!("it is an INSERT") };
-        let plan = format!("plan=2{}", &insert.spec.params[tagline_sql::PLAN_PARAM][1..]);
-        cluster.cli().run(&["job", "start", "sql", "--name", name, "--param", &plan]).unwrap();
+    // Release 0.5.0 has stored these plans.
+    let jobs = [
+        (
+            "kept",
+            "SELECT DISTINCT",
+            "2.BgABAgECEwoCLiQAAQAAAQABYQABAXMFAAAAAAAAAQABAQEEa2VwdAABAXMFAAAAAAxrZXB0LXJlamVjdHMAAAAA",
+        ),
+        (
+            "corrected",
+            "SELECT",
+            "2.AgECEwoCLiQAAQAAAQABYQABAXMFAAAAAAAAAQABCWNvcnJlY3RlZAABAXMFAAAAABFjb3JyZWN0ZWQtcmVqZWN0cwAAAAA",
+        ),
+    ];
+    let [kept, _] = jobs.map(|(name, select, plan)| {
+        let insert = format!("INSERT INTO {name} {select} REGEXP_EXTRACT(s, '.$') FROM a");
+        let sql = format!("CREATE TABLE a (s STRING); CREATE TABLE {name} (s STRING); {insert}");
+        let (plan, text) = (format!("plan={plan}"), format!("sql={insert}"));
+        cluster
+            .cli()
+            .run(&["job", "start", "sql", "--name", name, "--param", &plan, "--param", &text])
+            .unwrap();
         cluster.cli().run(&["sql", "-e", &sql]).unwrap();
         sql
     });

@@ -47,55 +47,6 @@ impl Expr {
             }
         });
     }
-
-    /// Replaces the functions that the first version lacked with what it had in their place.
-    pub fn use_former_functions(&mut self) {
-        self.visit_mut(&mut |expr| {
-            if let Self::Call(function @ Function::ParseTime(()), _) = expr {
-                *function = Function::Cast(Type::Text, Type::Timestamp);
-            } else if let Self::Call(function @ Function::WholeAverage(()), args) = expr {
-                *function = Function::Arithmetic(Arithmetic::Divide, 0);
-                args[0] = Function::Cast(Type::Decimal(38, 0), Type::BIGINT).of([args[0].clone()]);
-            }
-        });
-    }
-
-    /// The value that releases before format 21 gave a call with constant arguments, unless it failed.
-    pub fn former_constant(&self) -> Option<Value> {
-        let mut former = self.clone();
-        former.use_former_functions();
-        former.keep_former_rounding();
-        former.keep_former_texts();
-        former.keep_format_21();
-        former.eval(&[]).ok().map(|it| it.into_owned())
-    }
-
-    /// Gives it the functions and the constants that those releases did.
-    pub fn fold_as_formerly(&mut self) {
-        self.use_former_functions();
-        self.visit_mut(&mut |expr| {
-            // A join's conditions, of which there may be none, were never folded together.
-            if let Self::Call(function, args) = expr
-                && *function != Function::And
-                && args.iter().all(|it| matches!(it, Self::Literal(_)))
-                && let Some(value) = expr.former_constant()
-            {
-                *expr = Self::Literal(value);
-            }
-        });
-    }
-
-    /// Drops all that tells a date from a timestamp. The first version took a date plus some days for a timestamp.
-    pub fn treat_dates_as_timestamps(&mut self) {
-        self.visit_mut(&mut |expr| match expr {
-            Self::Call(Function::Cast(Type::Timestamp, Type::Date), args) => *expr = args.remove(0),
-            Self::Call(
-                Function::Cast(from @ Type::Date, _) | Function::TryCast(from @ Type::Date, _),
-                _,
-            ) => *from = Type::Timestamp,
-            _ => {}
-        });
-    }
 }
 
 impl Function {

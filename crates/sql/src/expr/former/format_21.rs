@@ -1,25 +1,9 @@
 //! Functions as release 0.5.0 computed them, and all releases before it.
 
-use std::cell::Cell;
-
 use super::wide_decimals::{is_widening, unifies};
 use crate::expr::{Arithmetic, Expr, Function, Regexp, RegexpFunction, Rounding, TextFunction};
 use crate::value::decimal::MAX_PRECISION;
 use crate::value::{Fault, Type, Value, cast, decimal};
-
-thread_local!(static BINDS_AS_FORMAT_21: Cell<bool> = const { Cell::new(false) });
-
-/// Has the binder make the very plans that 0.5.0 made, which tells whether a statement is that of an old job.
-pub(crate) fn binding_as_format_21<T>(bind: impl FnOnce() -> T) -> T {
-    let before = BINDS_AS_FORMAT_21.replace(true);
-    let result = bind();
-    BINDS_AS_FORMAT_21.set(before);
-    result
-}
-
-pub(crate) fn binds_as_format_21() -> bool {
-    BINDS_AS_FORMAT_21.get()
-}
 
 impl Expr {
     /// Makes it give what it gave in format 21.
@@ -61,15 +45,6 @@ impl Expr {
                 *function = Function::Regexp((kind, Box::new(regexp)));
             }
         });
-    }
-
-    /// The value that release 0.5.0 put in the place of a call with constant arguments. It left a call whose result it
-    /// had corrected to run, so that the plan of an older job could still be derived.
-    pub fn constant_in_format_21(&self) -> Option<Value> {
-        let mut former = self.clone();
-        former.keep_format_21();
-        let value = former.eval(&[]).ok()?.into_owned();
-        (self.former_constant()? == value).then_some(value)
     }
 }
 

@@ -7,8 +7,6 @@ mod format_20;
 mod format_21;
 mod wide_decimals;
 
-pub(crate) use format_21::{binding_as_format_21, binds_as_format_21};
-
 use super::{Expr, Function};
 
 impl Expr {

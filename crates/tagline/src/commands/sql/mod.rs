@@ -248,6 +248,12 @@ async fn start(admin: &Admin, insert: Insert, reprocess: bool) -> anyhow::Result
     insert.warnings.iter().for_each(|it| print_to_stderr(format_args!("warning: {it}")));
     let args = start_args(&insert, &catalog, reprocess)?;
     let name = insert.spec.name.as_deref().unwrap_or_default();
+    if catalog.job(name).is_some_and(|it| insert.has_only_text_of(&it.plan.release.params)) {
+        print_to_stderr(format_args!(
+            "warning: the job {name} keeps the plan that an earlier release made of this statement. \
+             If you have changed a computed column since, use `--replace`"
+        ));
+    }
     let advice = |job| advice_on_former_results(name, job, catalog.format());
     if let Some(advice) = catalog.job(name).and_then(|it| advice(&it.plan.release.params)) {
         print_to_stderr(format_args!("warning: {advice}"));
