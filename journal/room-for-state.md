@@ -44,7 +44,7 @@ One run each, on a busy machine with a quota of 64 MiB.
 
 - Each step takes about five seconds. If the disks hold only some seconds of input, producers are refused for most of the time.
 - A task must commit in order to drop anything. If its backlog turns into more state than the room for markers holds, it waits for an operator. A first version of the simulation, whose state was 20 times its input, did that.
-- About one seed in 100 of `simulate shedding` [fills a disk to its last byte](bugs/waking-zombie-uses-up-the-reserve.md), so CI draws no fresh seeds of it.
+- About one seed in 100 of `simulate shedding` [filled a disk to its last byte](bugs/waking-zombie-uses-up-the-reserve.md), until leaders counted what they had admitted.
 - A follower that no commit needs causes no notice. It is left behind, as before.
 - A waiting click that is settled becomes a row of `unbilled`, which is about as large. So against a storm of unmatched clicks, `shorten` frees room only as fast as that stream's retention does.
   In one run each, 0 of 20,000 new pairs were taken a minute after such a storm, and all of them with a retention of a second.

@@ -106,7 +106,7 @@ Most urgent first.
 1. **Measure the billing job before and after.** Its path gained only a few branches, but nobody has timed that change by itself.
 2. **Have them tested by somebody else.** [The marathon](marathon.md) records transactions under faults. But the broker's part is not in the simulator, and the transaction suites of librdkafka and franz-go have not been run.
    A restore in the middle of both a move and a commit has been played only in the simulator, where the test stands in for the controller.
-3. **Say why producers are refused.** A shard keeps room for the copies of its staged batches, and `status` does not call that disk full. Put the staged bytes in `ReplicaStatus`, and warn when they exceed the node's room.
+3. **Say why producers are refused.** [That has been done.](bugs/status-misjudges-a-full-disk.md)
 4. **Count publishing in the memory budgets.** Each slot that is being published holds a piece of 2 MiB and a read window of 1 MiB. A node copies 32 pieces for a shard at a time, besides the first piece of each commit that a client waits for.
 5. **Let other jobs pass a job that waits.** While a shard reports staged batches for a new job's output, no other change to a job's output there is confirmed.
 6. **Report the transactions that a lossy recovery tears.** They are only logged.

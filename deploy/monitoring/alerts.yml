@@ -30,7 +30,7 @@ groups:
         expr: tagline_disk_full == 1
         labels: { severity: page }
         annotations:
-          summary: "Producers are refused."
+          summary: "The node has no room for producers. `tagline status` says whether they are refused."
       - alert: TaglineDiskFilling
         expr: predict_linear(tagline_disk_room_bytes[15m], 3600) < 0 and tagline_disk_room_bytes < tagline_disk_bytes
         for: 5m

@@ -1,4 +1,4 @@
-# A disk with no byte left cannot free what was written since its last cut (open)
+# A disk with no byte left cannot free what was written since its last cut
 
 **How it showed.** About one seed of `simulate room` in a few thousand ends with a node that stays full although everything is trimmed, so that a move or a commit that needs it waits. No record is lost.
 Which seeds do changes with every change to the store. Seeds 373 and 3397 each have.
@@ -14,6 +14,9 @@ Each start begins a segment, and wrote 64 pages of zeros ahead in it to make syn
 With real sizes the simulator came nowhere near the end of the reserve, but another program can take it. Making room on the disk ends the wait.
 A cure would be a cut at the last synced batch, which needs the shards' state as of that batch. It has not been tried.
 
-**Test.** `known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left` in `store/tests/store/space.rs`.
+**Test.** An expected failure in `store/tests/store/space.rs`.
 
-**On 2027-01-09,** [a ballast file](../ballast.md) cured this, unless the disk is filled before the node has made that file, or the file is used up. The expected failure shows the first of those.
+**On 2027-01-09,** [a ballast file](../ballast.md) cured this, unless the disk is filled before the node has made that file, or the file is used up.
+
+**The ballast is now always there.** Another program could take over 8 GiB at one stroke, before the node had made one. So a node on a roomy disk keeps one too, of about an eighth of its files, and at least 256 KiB.
+The expected failure is now `so_it_does_if_a_roomy_disk_is_filled_at_one_stroke`, with the same body. [What remains](../ballast.md) is a program that goes on taking all that the node frees.

@@ -1,4 +1,4 @@
-# No leader is elected while the only complete log is on a disk with no byte left (open)
+# No leader is elected while the only complete log is on a disk with no byte left
 
 **How it showed.** Seed 41003364 of `simulate room` waits in vain for the cluster to recover, at `414251b`. No record is lost.
 
@@ -18,7 +18,10 @@ Seeds 53000308 and 53000929 end the same way, at `414251b` and `4abde0e`. The fi
 **What was tried.** Nothing was changed. The shard recovers by itself once that disk is given room. Do not vouch for the other replicas, since they lack acknowledged records.
 A fix would let a replica fetch committed entries from a peer that does not lead, or keep room for a vote and the log's tail in a preallocated file. Neither has been tried.
 
-**Test.** `known_issue_no_leader_is_elected_while_the_only_complete_log_is_on_a_disk_with_no_byte_left`, in `crates/sim/tests/simulator/slow_majorities.rs`.
+**Test.** An expected failure, in `crates/sim/tests/simulator/slow_majorities.rs`.
 It first checks that the same faults are survived if that disk has room, and that the audit passes once it is given room.
 
-**On 2027-01-09,** [a ballast file](../ballast.md) cured this, unless the disk is filled before the node has made that file, or the file is used up. The expected failure shows the first of those.
+**On 2027-01-09,** [a ballast file](../ballast.md) cured this, unless the disk is filled before the node has made that file, or the file is used up.
+
+**The ballast is now always there.** Another program could take over 8 GiB at one stroke, before the node had made one. So a node on a roomy disk keeps one too, of about an eighth of its files, and at least 256 KiB.
+The expected failure is now `so_it_does_if_a_roomy_disk_is_filled_at_one_stroke`, with the same body. [What remains](../ballast.md) is a program that goes on taking all that the node frees.

@@ -1,14 +1,21 @@
-# A waking zombie can use up a full disk's reserve
+# A waking zombie uses up a full disk's reserve
 
-**Open.** About one seed in 100 of `simulate shedding` ends with "waited 30s for the job to make room for its producer". Most of a shard's replicas then have no byte left, so not even a trim commits.
+**Found by** `simulate shedding`. About one seed in 100 ended with "waited 30s for the job to make room for its producer": 4 of the 500 from 50000. Most of a shard's replicas then had no byte left, so not even a trim could commit.
 
-**Cause.** A replaced instance of a task wakes, works through the input that it had been sent, and sends its markers at once. They are stored as Raft entries before the shard refuses them.
-The leader admits them by what it last heard of its followers' room, and a follower takes every entry that is not yet committed.
-In three of four seeds that were traced, up to 100 KB of markers came within 2 ms, where the simulator's reserve is 96 KiB. In one of those a zombie had just woken. The fourth showed no such burst, and was not explained.
-A real reserve is 1 GiB, or a quarter of a small quota. This has not been seen on real processes.
+**Cause.** A leader admitted by the level that the disks had last reported, whatever the operation's size and whatever it had admitted since. A replaced instance of a task wakes, works through the input that it had been sent, and sends its markers at once.
+They are stored as Raft entries before the shard refuses them. Up to 100 KB came within 2 ms, where the simulator's reserve is 96 KiB. It takes no follower: seed 50121 has one replica. A real reserve is 1 GiB, or a quarter of a small quota.
 
-**A wrong turn.** The simulation was changed to make no payments while a zombie sleeps, and 500 seeds then passed. That only removed the trigger, and was undone.
+**Fix.** `store/src/reserve.rs` owns the reserve, and gives a disk's room in bytes. From format 23 on, a node that has under 4 GiB to spare tells its peers that. `node/src/replica/disk_full/budget.rs` then decides.
 
-**To try.** A leader could refuse the appends of an instance that it knows to be replaced before it stores them. It could also count what it has in flight against its followers' room.
+- Each operation is judged by the room that is left after all that the node's leaders have admitted and not applied.
+- None may take the last sixth of the reserve, whatever the level is before it. The writer's later runs are refused with it, since they would be stored and then found out of order.
+- An instance that the shard knows to be replaced gets none of the reserve. While there is room its runs still go through the log, so the usual refusal and its counter are unchanged.
+- The pieces of a move between shards stop where markers do. Their sender tries again by itself.
 
-**Test.** `known_issue_a_waking_zombie_uses_up_the_reserve_of_nearly_full_followers`.
+**A wrong turn.** The simulation was once changed to make no payments while a zombie sleeps, and 500 seeds then passed. That only removed the trigger, and was undone.
+
+**Tests.** `a_waking_zombie_does_not_use_up_the_reserve_of_nearly_full_followers`, which was an expected failure, and its neighbours in `sim/tests/simulator/full_disks/reserve.rs`. CI draws fresh seeds of the subject again.
+
+**Cost.** A message between nodes has one more byte, or about twenty when a disk is short. Each operation reads its followers' room once more. Producers are refused sooner by as much as is in flight.
+
+**Limit.** A node counts only what its own leaders have in flight. The leaders on other nodes may admit as much again before they hear of it.

@@ -39,7 +39,7 @@ fn node(page: &mut Metrics, status: &NodeStatus) {
     let one = |value: u64| [(Labels::new(), value as f64)];
     page.gauge("disk_bytes", "What the node's files take", one(status.disk_bytes));
     page.gauge("disk_room_bytes", "What is left before it is full", one(status.room_bytes));
-    page.gauge("disk_full", "1 while producers are refused", one(status.disk_full.into()));
+    page.gauge("disk_full", "1 while it has no room for producers", one(status.disk_full.into()));
     let is_sick = status.symptom.is_some();
     page.gauge(
         "sick",

@@ -8,12 +8,13 @@ use rustc_hash::FxHashMap;
 use tagline_log::protocol::{EndReason, RequestId, Response};
 use tagline_log::recovery::KnownRecoveries;
 use tagline_log::{Answer, Failure, NodeId, Placement, Route, ShardId, TICK, Topology};
-use tagline_store::{DiskSpace, Store, StoreReadId};
+use tagline_store::{DiskSpace, Room, Store, StoreReadId};
 
 use super::catch_up_throttle::CatchUpThrottle;
 use super::deferred_answers::DeferredAnswers;
 use super::deferred_apply::ApplyJob;
 use super::push_limit::PushLimiter;
+use crate::admitted::Admitted;
 use crate::health::{FRESH_TICKS, Fitness, Health, HealthReport, PERIOD_TICKS};
 use crate::interface::{ClientRequest, ConnectionId, Now, Output, ReadPurpose};
 use crate::paused_ages::PausedAges;
@@ -38,6 +39,8 @@ const MAX_GAP: Duration = Duration::from_secs(3);
 /// While the store has so many reads to do, a connection may have only a few queries among them.
 const MANY_READS: usize = 4096;
 const FEW_QUERIES: usize = 16;
+/// A node tells its peers its room in bytes once it has less than this for producers.
+const TOLD_ROOM_BYTES: i64 = 4 << 30;
 
 pub(crate) struct Context {
     pub me: NodeId,
@@ -61,6 +64,8 @@ pub(crate) struct Context {
     pub sync_gathering: SyncGathering,
     /// The entries that followers have taken since the last flush, of which the store knows nothing.
     pub unflushed_entry_bytes: u64,
+    /// What the shards that it leads have admitted, and disks may know nothing of yet.
+    pub admitted: Admitted,
     pub(super) now: Now,
     pub(super) running_time: Duration,
     /// The first tick after the last gap in the running time.
@@ -90,6 +95,7 @@ pub(super) struct Peer {
     /// Its wall clock when our [running time](Context::running_time) was zero.
     pub epoch_ns: u64,
     pub space: DiskSpace,
+    pub room: Room,
     pub has_room: bool,
     pub is_outgrown: bool,
     pub vitals: HealthReport,
@@ -277,6 +283,12 @@ impl Context {
         self.peers.get(&peer).map_or(DiskSpace::Plenty, |peer| peer.space)
     }
 
+    /// The room that a peer will have once it has stored all that this node has admitted.
+    pub fn room_of(&self, peer: NodeId) -> Room {
+        let room = self.peers.get(&peer).map_or(Room::at_level(DiskSpace::Plenty), |it| it.room);
+        room.after(self.admitted.queued_bytes + self.admitted.proposed_bytes)
+    }
+
     /// Whether a peer has lately said that its disk is not even nearly full.
     pub fn has_room(&self, peer: NodeId) -> bool {
         self.silence_ticks(peer) <= GONE_TICKS
@@ -298,7 +310,7 @@ impl Context {
 
     pub(super) fn send_contents(&mut self, to: NodeId, route: Route, contents: Contents) {
         let (wall_ns, topology_version) = (self.now.wall_ns, self.topology.version);
-        let (space, mut vitals) = (self.store.space(), self.health.vitals);
+        let (room, mut vitals) = (self.store.room(), self.health.vitals);
         if self.ticks < self.shuns_lead_until {
             // Otherwise a node that lingers before it stops would be handed the lead again.
             vitals.fitness = vitals.fitness.max(Fitness::OnProbation);
@@ -308,7 +320,10 @@ impl Context {
         let (recoveries, raised_format) = (self.recoveries.digest(), self.topology.raised_format);
         let envelope = Envelope {
             wall_ns,
-            space,
+            space: room.space(),
+            room: Some(room).filter(|it| {
+                it.producers_bytes() < TOLD_ROOM_BYTES && self.topology.format() >= 23
+            }),
             has_room: self.topology.format() >= 23 && !self.store.is_running_out(),
             is_outgrown: self.topology.format() >= 23 && self.store.has_outgrown_its_disk(),
             vitals,

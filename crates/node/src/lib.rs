@@ -4,6 +4,7 @@
 //! [`Node::flush`], and carries out [`Node::poll_output`]. `Server` does that with
 //! sockets and threads; the simulator does it with a seed.
 
+mod admitted;
 mod backup;
 mod catch_up_throttle;
 mod context;
@@ -40,7 +41,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tagline_log::{Identity, NodeId, NodeStatus, ProcessId, Refusal, ShardId, TICK, Topology};
-use tagline_store::{Disk, Event, IoResult, OpenError, Store, StoreConfig};
+use tagline_store::{Disk, DiskSpace, Event, IoResult, OpenError, Store, StoreConfig};
 
 use health::Health;
 use interface::ReadPurpose;
@@ -157,6 +158,7 @@ impl Node {
             catch_up_throttle: Default::default(),
             sync_gathering: Default::default(),
             unflushed_entry_bytes: 0,
+            admitted: Default::default(),
             now,
             running_time: Duration::ZERO,
             gap_tick: 0,
@@ -404,6 +406,7 @@ impl Node {
         self.answer_ends();
         let cx = &mut self.context;
         cx.unflushed_entry_bytes = 0;
+        cx.admitted = self.replicas.values().map(Replica::admitted).sum();
         cx.push_limiter.release(cx.now.monotonic, &mut cx.outputs);
         if !cx.store.is_read_only() {
             cx.health.sync_time.observe(cx.now.monotonic, cx.store.written(), cx.store.synced());
@@ -494,13 +497,19 @@ impl Node {
     /// The node's state.
     pub fn status(&self) -> NodeStatus {
         let (cx, usage) = (&self.context, self.context.store.usage());
+        let staged = self.replicas.values().map(Replica::staged_bytes);
+        let (staged_bytes, room_bytes) = (staged.max().unwrap_or(0), cx.store.room_bytes());
+        let is_kept_full = cx.store.space() == DiskSpace::Plenty
+            && cx.store.space_after(staged_bytes) >= DiskSpace::Low;
+        let tells_why = is_kept_full && cx.topology.format() >= 23;
         NodeStatus {
             id: cx.me,
             disk: cx.store.disk_id(),
             topology_version: cx.topology.version,
             replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
-            disk_full: cx.store.is_full(),
-            room_bytes: cx.store.room_bytes(),
+            disk_full: cx.store.is_full() || is_kept_full,
+            room_bytes: if is_kept_full { 0 } else { room_bytes.saturating_sub(staged_bytes) },
+            kept_for_transactions_bytes: if tells_why { staged_bytes } else { 0 },
             disk_bytes: usage.disk_bytes,
             written_bytes: usage.written_bytes,
             symptom: cx.health.symptom,

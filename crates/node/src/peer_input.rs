@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tagline_log::{NodeId, ProcessId, Route};
 
+use tagline_store::Room;
+
 use crate::Node;
 use crate::context::Peer;
 use crate::health::ClientContact;
@@ -37,11 +39,12 @@ impl Node {
             told_topology_tick = Some(cx.ticks);
             cx.send_contents(from, Route::Bulk, Contents::Topology(cx.topology.clone()));
         }
-        let Envelope { space, has_room, is_outgrown, vitals, .. } = envelope;
+        let Envelope { space, room, has_room, is_outgrown, vitals, .. } = envelope;
         let heard_tick = cx.ticks;
         let peer = Peer {
             epoch_ns,
             space,
+            room: room.unwrap_or(Room::at_level(space)),
             has_room,
             is_outgrown,
             vitals,

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tagline_log::DiskId;
 
+use super::reserve::Reserve;
+
 const KIB: u64 = 1 << 10;
 const MIB: u64 = 1 << 20;
 
@@ -29,7 +31,7 @@ pub struct StoreConfig {
     pub segment_bytes: u64,
     /// The store reports its space as if the disk were no bigger than this.
     pub max_disk_bytes: Option<u64>,
-    /// Space is low below this much room, and critical below a third of it.
+    /// The reserve: space is low below this much room.
     pub low_space_bytes: u64,
     /// A cut is made after this much was written, which bounds the replay at a restart.
     pub cut_bytes: u64,
@@ -115,6 +117,10 @@ impl StoreConfig {
             read_retry_time: Duration::from_secs(30),
             round_interval: Duration::from_millis(100),
         }
+    }
+
+    pub(super) fn reserve(&self) -> Reserve {
+        Reserve(self.low_space_bytes)
     }
 
     /// Shrinks the sizes, if need be, so that a small allowance holds many files.

@@ -27,7 +27,7 @@ use super::value_log::Logs;
 use super::wal_frame::Head;
 use super::{
     Disk, DiskSpace, DurableRaftState, Entry, Event, FileName, IoJob, IoResult, OpenError,
-    Recovered, StoreConfig, Usage, WriteSeq,
+    Recovered, Room, StoreConfig, Usage, WriteSeq,
 };
 
 /// One node's storage, shared by all its shards so that they share their syncs.
@@ -308,22 +308,27 @@ impl Store {
     /// Whether it is lack of room that keeps producers out, and not that the store is read-only.
     pub fn is_full(&self) -> bool {
         let space =
-            if self.is_read_only() { self.folder.space(0, &self.config) } else { self.space() };
+            if self.is_read_only() { self.folder.room(&self.config).space() } else { self.space() };
         space > DiskSpace::Plenty
     }
 
     /// How much more can be stored before producers are kept out.
     pub fn room_bytes(&self) -> u64 {
-        self.folder.free_bytes(&self.config).saturating_sub(self.config.low_space_bytes)
+        self.folder.room(&self.config).producers_bytes().max(0) as u64
     }
 
     /// How much room there will be once so many more bytes have been written.
     pub fn space_after(&self, bytes: u64) -> DiskSpace {
+        self.room().after(bytes).space()
+    }
+
+    /// The room that will be left once all that it has been given is written.
+    pub fn room(&self) -> Room {
         if self.is_stuck() {
-            return DiskSpace::Critical;
+            return Room::at_level(DiskSpace::Critical);
         }
         // The manifest has each shard's state, and every shard may have to log a new one before any trim.
-        self.folder.space(self.unwritten_bytes() + self.cuts.manifest_bytes + bytes, &self.config)
+        self.folder.room(&self.config).after(self.unwritten_bytes() + self.cuts.manifest_bytes)
     }
 
     /// Whether a copy of another shard may grow by so many `bytes`, and stop well before room [is running out](Self::is_running_out).
@@ -341,7 +346,7 @@ impl Store {
     /// While space is low: how much of each stream that a job waits for may still be taken by one
     /// shard.
     pub fn awaited_input_allowance_bytes(&self) -> u64 {
-        self.config.low_space_bytes / 32
+        self.config.reserve().awaited_input_bytes()
     }
 
     /// Whether writes must wait because the disk has refused them, or the first cut of this
@@ -387,7 +392,7 @@ impl Store {
             return None;
         }
         let limit = self.stream_limit();
-        self.folder.is_full = self.folder.space(0, &self.config) > DiskSpace::Plenty;
+        self.folder.is_full = self.folder.room(&self.config).space() > DiskSpace::Plenty;
         let batch =
             self.cuts.may_write().then(|| self.logs.poll(limit, &mut self.folder)).flatten();
         let work = batch

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::preallocate::{BLANK, SpareSegment};
-use super::{DiskSpace, FileName, StoreConfig};
+use super::{FileName, Room, StoreConfig};
 
 /// Spares are kept for about this many rounds of writing at the recent rate.
 const SPARE_ROUNDS: f64 = 40.0;
@@ -91,15 +91,8 @@ impl FilePool {
         capacity_bytes.saturating_sub(self.used_bytes - self.spare_bytes)
     }
 
-    /// How much room there will be once `unwritten_bytes` more are on the disk.
-    pub fn space(&self, unwritten_bytes: u64, config: &StoreConfig) -> DiskSpace {
-        match self.free_bytes(config).saturating_sub(unwritten_bytes) {
-            free if free < config.low_space_bytes / 6 => DiskSpace::Exhausted,
-            free if free < config.low_space_bytes / 3 => DiskSpace::Critical,
-            free if free < config.low_space_bytes / 3 * 2 => DiskSpace::VeryLow,
-            free if free < config.low_space_bytes => DiskSpace::Low,
-            _ => DiskSpace::Plenty,
-        }
+    pub fn room(&self, config: &StoreConfig) -> Room {
+        config.reserve().room(self.free_bytes(config))
     }
 
     /// Whether space is low, or would be after a little more growth. Freeing takes time, so it

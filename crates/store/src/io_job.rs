@@ -10,6 +10,7 @@ use super::manifest::Manifest;
 use super::page::{Pages, Unreadable};
 use super::query::QueryError;
 use super::reads::{Query, Reply};
+use super::reserve::Reserve;
 use super::scrub::Stretch;
 use super::shard_meta::Trims;
 use super::table::{Table, Weights};
@@ -84,7 +85,8 @@ pub(super) struct SpaceScan {
     pub trims_version: u64,
     /// What is live in each, or `None` if it is damaged.
     pub tables: Vec<(Arc<Table>, Option<Weights>)>,
-    pub low_space_bytes: u64,
+    pub reserve: Reserve,
+    pub used_bytes: u64,
     pub free_bytes: u64,
 }
 
@@ -170,7 +172,7 @@ impl MaintenanceJob {
                     *live = table_set::survey(pages, table, &survey.trims)?;
                 }
                 survey.free_bytes = pages.disk.free_bytes()?;
-                tend_ballast(&*pages.disk, survey.free_bytes, survey.low_space_bytes);
+                tend_ballast(&*pages.disk, survey.reserve, survey.used_bytes, survey.free_bytes);
             }
             Self::Scrub { stretch, is_intact } => *is_intact = stretch.is_intact(pages)?,
         }

@@ -198,8 +198,8 @@ impl Store {
             self.table_set.due_for_survey(self.now, self.config.round_interval, trims_version);
         let trims = if due.is_empty() { Trims::default() } else { self.shards.trims() };
         let tables = due.into_iter().map(|table| (table, None)).collect();
-        let low_space_bytes = self.config.low_space_bytes;
-        SpaceScan { trims, trims_version, tables, low_space_bytes, free_bytes: 0 }
+        let (reserve, used_bytes) = (self.config.reserve(), self.folder.used_bytes());
+        SpaceScan { trims, trims_version, tables, reserve, used_bytes, free_bytes: 0 }
     }
 
     pub(super) fn is_nearly_full(&self) -> bool {

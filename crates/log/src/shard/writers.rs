@@ -53,6 +53,13 @@ impl Writer {
     }
 }
 
+impl super::ShardState {
+    /// Whether a later instance of its writer has been fenced, so that no entry can save this run any more.
+    pub fn is_from_zombie<B>(&self, run: &Append<B>) -> bool {
+        self.writers.writers.get(&run.writer).is_some_and(|it| it.fence.instance > run.instance)
+    }
+}
+
 impl Writers {
     pub fn has(&self, id: WriterId) -> bool {
         self.writers.contains_key(&id)

@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::StreamExt;
-use futures::future::{join, join3};
+use futures::future::{join, join4};
 use futures::stream::FuturesUnordered;
 use tagline_log::{self as log, NodeId, Placement, ReplicaStatus, ShardId, Topology};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, certificates, halts, losses,
-    lost_moves, stops,
+    JobStatus, NodeStatus, Role, ShardStatus, Status, TaskStatus, certificates, full_disks, halts,
+    losses, lost_moves, stops,
 };
 use crate::protocol::RecentWorkers;
 use crate::{
@@ -55,10 +55,14 @@ impl Admin {
         let (mut status, catalog) = self.survey(viewer).await;
         let client = self.client().with_patience(LOG_PATIENCE);
         // If the time runs out, the tasks' own word stands.
+        let largest =
+            full_disks::largest_stream_warning(&client, &catalog, status.least_full_disk_bytes());
         let now_ms = timeout_at(deadline, status.log_time_ms(&client));
         let lags = timeout_at(deadline, status.judge_by_log(&client, &catalog));
         let lost_moves = timeout_at(deadline, lost_moves::warnings(&client, &catalog));
-        let (now_ms, _, lost_moves) = join3(now_ms, lags, lost_moves).await;
+        let (now_ms, _, lost_moves, largest) =
+            join4(now_ms, lags, lost_moves, timeout_at(deadline, largest)).await;
+        status.warnings.extend(largest.ok().flatten());
         status.warnings.extend(lost_moves.unwrap_or_default());
         status.judge_inputs(now_ms.ok().flatten());
         status
@@ -205,6 +209,10 @@ impl NodeReplies {
             room_bytes: self.nodes.get(id).map_or(0, |it| it.room_bytes),
             written_bytes: self.nodes.get(id).map_or(0, |it| it.written_bytes),
             disk_full: self.nodes.get(id).is_some_and(|it| it.disk_full),
+            kept_for_transactions_bytes: self
+                .nodes
+                .get(id)
+                .map_or(0, |it| it.kept_for_transactions_bytes),
             symptom: self.nodes.get(id).and_then(|it| it.symptom),
         });
         let workers = self.catalog.workers.iter().map(|(id, worker)| NodeStatus {
@@ -223,6 +231,7 @@ impl NodeReplies {
             room_bytes: 0,
             written_bytes: 0,
             disk_full: false,
+            kept_for_transactions_bytes: 0,
             symptom: None,
         });
         nodes.chain(workers).collect()

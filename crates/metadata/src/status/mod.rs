@@ -4,6 +4,7 @@ pub(crate) mod certificates;
 mod collect;
 mod disks;
 pub(crate) mod drains;
+mod full_disks;
 mod halts;
 mod inputs;
 mod losses;
@@ -95,8 +96,11 @@ pub struct NodeStatus {
     pub room_bytes: u64,
     /// What a log node has written since it started.
     pub written_bytes: u64,
-    /// Whether a log node refuses producers for lack of disk space.
+    /// Whether a log node has no room for producers. They are refused if a shard cannot do without it.
     pub disk_full: bool,
+    /// The room that it keeps for open transactions, if only that makes it full. The warnings say the same.
+    #[serde(skip)]
+    pub kept_for_transactions_bytes: u64,
     /// Why a log node avoids leading, if it does. The warnings say the same.
     #[serde(skip)]
     pub symptom: Option<tagline_log::Symptom>,

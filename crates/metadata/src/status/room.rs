@@ -167,13 +167,9 @@ impl Status {
                 self.warnings.push(warning);
             }
         }
-        for NodeStatus { id, .. } in self.nodes.iter().filter(|node| node.disk_full) {
-            let advice = match explained.iter().find(|it| it.0 == *id) {
-                Some((_, name)) => format!("see the warning about the state of job {name}"),
-                None => "shorten retention, or let stopped jobs read their input".into(),
-            };
-            self.warnings
-                .push(format!("node {id}'s disk is full, so producers are refused: {advice}"));
+        for node in self.nodes.iter().filter(|node| node.disk_full) {
+            let job = explained.iter().find(|it| it.0 == node.id).map(|it| it.1.as_str());
+            self.warnings.push(self.full_disk_warning(node, job));
         }
     }
 }
@@ -212,13 +208,13 @@ fn by_node<'a, T>(
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::status::Role;
 
     const MINUTE_MS: u64 = 60_000;
 
-    fn node(disk_bytes: u64, room_bytes: u64) -> NodeStatus {
+    pub fn node(disk_bytes: u64, room_bytes: u64) -> NodeStatus {
         NodeStatus {
             id: 1,
             role: Role::Log,
@@ -235,6 +231,7 @@ mod tests {
             room_bytes,
             written_bytes: 0,
             disk_full: room_bytes == 0,
+            kept_for_transactions_bytes: 0,
             symptom: None,
         }
     }

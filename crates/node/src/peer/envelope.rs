@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tagline_log::recovery::Recovery;
 use tagline_log::{ShardId, Topology};
-use tagline_store::DiskSpace;
+use tagline_store::{DiskSpace, Room};
 
 use super::message::{Message, PeerMessage};
 use super::processes::VerifiedProcess;
@@ -15,6 +15,9 @@ use crate::health::HealthReport;
 pub struct Envelope {
     pub(crate) wall_ns: u64,
     pub(crate) space: DiskSpace,
+    /// The same in bytes, unless there is so much that no burst could use it up.
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    pub(crate) room: Option<Room>,
     /// Whether its disk is not even nearly full.
     #[serde(with = "tagline_log::FieldSince::<23>")]
     pub(crate) has_room: bool,

@@ -164,11 +164,9 @@ mod tests {
     use super::*;
     use crate::Shape;
 
-    /// A replaced instance's markers are stored as entries before they are refused, and its leader hears late that
-    /// followers are full.
+    /// Its markers all come before the leader can hear what they have done to its followers' room.
     #[test]
-    #[should_panic(expected = "the zombie has used up the reserve")]
-    fn known_issue_a_waking_zombie_uses_up_the_reserve_of_nearly_full_followers() {
+    fn a_waking_zombie_does_not_use_up_the_reserve_of_nearly_full_followers() {
         let world = &mut World::new(Shape { nodes: 3, shards: 2, replicas: 3 }, 1);
         let setup = Setup { partitions: 4, tasks: 8, is_ahead: true, ballast_bytes: 0 };
         let mut job = Deployment::planned(world, setup, Some("hoarding"), |_| {});
@@ -190,7 +188,7 @@ mod tests {
         let leader = world.leader(ShardId(1));
         let followers = Vec::from_iter(world.nodes().filter(|&node| Some(node) != leader));
         for &node in &followers {
-            world.disk(node).set_capacity(world.disk(node).used_bytes() + (100 << 10));
+            world.disk(node).leave_free(100 << 10);
         }
         world.run_for(ms(200));
         world.resume(zombie);

@@ -226,7 +226,7 @@ fn a_backup_gives_way_when_the_trims_that_it_holds_back_are_needed_to_free_a_dis
     let client = stage.begin_slow_backup(&files);
     stage.order(Command::Trim(vec![(ORDERS, Stamp::MAX)]));
     for node in stage.nodes() {
-        stage.disk(node).set_capacity(stage.disk(node).used_bytes() + (60 << 10));
+        stage.disk(node).leave_free(60 << 10);
     }
     assert!(matches!(stage.await_backup(client), Err(BackupError::DiskFull(HOME))));
     assert_eq!((stage.retained(ORDERS), files.list("").unwrap()), (vec![], vec![]));
@@ -237,14 +237,14 @@ fn a_backup_gives_way_even_if_only_one_follower_is_short_of_room() {
     let ((mut stage, _, _), files) = (Stage::with_orders(200), MemoryFiles::new(1));
     let client = stage.begin_slow_backup(&files);
     stage.order(Command::Trim(vec![(ORDERS, Stamp::MAX)]));
-    stage.disk(NODES[2]).set_capacity(stage.disk(NODES[2]).used_bytes() + (60 << 10));
+    stage.disk(NODES[2]).leave_free(60 << 10);
     assert!(matches!(stage.await_backup(client), Err(BackupError::DiskFull(HOME))));
 }
 
 #[test]
 fn a_backup_goes_on_beside_a_follower_that_was_short_of_room_before_it() {
     let ((mut stage, writer, _), files) = (Stage::with_orders(200), MemoryFiles::new(1));
-    stage.disk(NODES[2]).set_capacity(stage.disk(NODES[2]).used_bytes() + (60 << 10));
+    stage.disk(NODES[2]).leave_free(60 << 10);
     stage.run_for(ms(1000));
     stage.save(writer, ORDERS);
     let client = stage.begin_slow_backup(&files);
@@ -257,7 +257,7 @@ fn a_backup_that_begins_just_after_full_disks_were_given_room_goes_on() {
     for phase_ms in (0..250).step_by(50) {
         let ((mut stage, _, _), files) = (Stage::with_orders(200), MemoryFiles::new(1));
         for node in stage.nodes() {
-            stage.disk(node).set_capacity(stage.disk(node).used_bytes() + (60 << 10));
+            stage.disk(node).leave_free(60 << 10);
         }
         stage.run_for(ms(2000 + phase_ms));
         let client = stage.begin_slow_backup(&files);

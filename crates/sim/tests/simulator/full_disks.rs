@@ -1,5 +1,7 @@
 //! Disks of unequal sizes that fill: who stops taking bytes, and that a trim always gets through.
 
+mod reserve;
+
 use tagline_log::{Command, NodeId, Role, ShardId, Stamp, Tag, WriterId, WriterSpec};
 use tagline_sim::{ClientId, Fate, RecordingClient, Shape, Stop, ms};
 use tagline_store::{Disk, FileName, StoreConfig};

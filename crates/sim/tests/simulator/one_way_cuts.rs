@@ -159,7 +159,7 @@ fn a_voter_that_copies_a_long_snapshot_is_still_counted_on() {
     stage.start(LARGE).unwrap();
     stage.slow_disk(LARGE, ms(60));
     stage.run_for(ms(2000));
-    stage.disk(SMALL).set_capacity(stage.disk(SMALL).used_bytes() + (80 << 10));
+    stage.disk(SMALL).leave_free(80 << 10);
     stage.run_for(ms(500));
     assert!(!is_level(&stage, SHARD, LARGE), "the copy is already over");
     pour(&mut stage, user, &[bulk(1)], 5);

@@ -53,10 +53,8 @@ fn the_ballast_lets_the_only_complete_log_lead_on_a_disk_with_no_byte_left() {
     assert!(does_recover(2 * SMALL_BYTES, 0));
 }
 
-/// The disk is filled at one stroke, from so much free space that the node has made no ballast.
 #[test]
-#[should_panic(expected = "the only replica that may lead cannot write")]
-fn known_issue_no_leader_is_elected_while_the_only_complete_log_is_on_a_disk_with_no_byte_left() {
+fn so_it_does_if_a_roomy_disk_is_filled_at_one_stroke() {
     assert!(
         does_recover(1 << 40, 100 * SMALL_BYTES),
         "a replica with room brings the others up to date"

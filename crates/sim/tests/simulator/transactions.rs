@@ -335,6 +335,19 @@ fn on_full_disks_a_commit_still_has_room_for_its_copy_and_an_abort_frees_room() 
 }
 
 #[test]
+fn a_node_says_that_it_is_full_once_open_transactions_keep_its_room() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 2, replicas: 3 }, None);
+    NODES[..3].iter().for_each(|&node| stage.disk(node).set_capacity(SMALL_BYTES));
+    let id = stage.prepare("a", 600_000, &[LEFT]);
+    fill_disks(&mut stage, id);
+    let statuses = |it: &Stage| [0, 1, 2].map(|at| it.node(NODES[at]).map(|node| node.status()));
+    let full = statuses(&stage).into_iter().flatten().find(|it| it.disk_full);
+    assert!(full.is_some_and(|it| it.room_bytes == 0 && it.kept_for_transactions_bytes > 0));
+    stage.end("a", id, false);
+    stage.wait_for("room", |it| statuses(it).iter().flatten().all(|node| !node.disk_full));
+}
+
+#[test]
 fn on_full_disks_a_transaction_may_bring_the_input_that_a_job_waits_for() {
     const INPUT: Tag = Tag::local(ShardId(1), 201, 0);
     let mut stage = Stage::new(Shape { nodes: 3, shards: 2, replicas: 3 }, None);

@@ -1,7 +1,7 @@
 //! The ballast: room that no other program can take from the store.
 //!
 //! To free space, a node must first write: a vote, a trim, a manifest, and what is live in a file that
-//! is mostly dead. So on a disk that is getting full it allocates a file, and shortens that by what a
+//! is mostly dead. So it allocates a file, and shortens that by what a
 //! refused write needs. The store counts the ballast as free space, and knows nothing else of it.
 
 use std::collections::BTreeMap;
@@ -13,21 +13,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::{Disk, FileName};
+use crate::reserve::Reserve;
 
-/// The ballast is this part of the room below which space is low. That is less than a node leaves
-/// free by itself, so its own writes do not fill the file system.
-const SIZE_DIVISOR: u64 = 8;
-/// It is made when less than so many times that room is free, and removed at twice as much.
-const WANTED_FACTOR: u64 = 8;
-
-/// Makes, refills or removes the ballast. `free_bytes` includes it.
-pub(crate) fn tend_ballast(disk: &dyn Disk, free_bytes: u64, low_space_bytes: u64) {
-    let (len, full_len) = (disk.ballast_bytes(), low_space_bytes / SIZE_DIVISOR);
-    let wanted = match free_bytes / WANTED_FACTOR {
-        room if room < low_space_bytes => len.max(full_len.min(free_bytes / 2)),
-        room if room / 2 < low_space_bytes => len,
-        _ => 0,
-    };
+/// Makes, refills or shortens the ballast of a store whose files take `used_bytes`. `free_bytes` includes it.
+pub(crate) fn tend_ballast(disk: &dyn Disk, reserve: Reserve, used_bytes: u64, free_bytes: u64) {
+    let len = disk.ballast_bytes();
+    let wanted = reserve.ballast_bytes(len, used_bytes, free_bytes);
     if wanted != len
         && let Err(error) = disk.resize_ballast(wanted)
     {

@@ -123,7 +123,17 @@ impl MemoryDisk {
         self.0.lock().capacity_bytes = bytes;
     }
 
-    /// The total size of the files.
+    /// Has another program take all but so many bytes, which include the ballast.
+    pub fn leave_free(&self, bytes: u64) {
+        self.set_capacity(self.file_bytes() + bytes);
+    }
+
+    /// The total size of the store's files.
+    pub fn file_bytes(&self) -> u64 {
+        self.used_bytes() - self.ballast_bytes()
+    }
+
+    /// The total size of the files, with the ballast.
     pub fn used_bytes(&self) -> u64 {
         self.0.lock().now.used_bytes()
     }

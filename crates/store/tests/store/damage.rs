@@ -281,7 +281,7 @@ fn bytes_aside(disk: &MemoryDisk) -> u64 {
 #[test]
 fn a_folder_that_is_set_aside_keeps_its_files_and_its_doubt_until_told_otherwise() {
     let disk = without_manifests(0);
-    let before = disk.used_bytes();
+    let before = disk.file_bytes();
     Store::set_aside(&disk, &identity(), &StoreConfig::tiny()).unwrap();
     let (rig, slices) = hundred_slices(&disk);
     assert!(rig.store.has_lost_track() && rig.recovered.shards.is_empty());

@@ -32,7 +32,7 @@ fn a_long_lived_tag_does_not_pin_the_segments_of_short_lived_ones() {
     rig.settle();
     assert_eq!(rig.read(tag(1), 0).unwrap(), kept);
     assert!(disk.used_bytes() < 200_000, "{:?}", rig.store.usage());
-    assert_eq!(rig.store.usage().disk_bytes, disk.used_bytes());
+    assert_eq!(rig.store.usage().disk_bytes, disk.file_bytes());
 }
 
 #[test]
@@ -159,7 +159,7 @@ fn a_busy_store_writes_its_tables_over_old_files_and_a_quiet_one_gives_them_back
 
     rig.wait(Duration::from_secs(120));
     assert!(disk.used_bytes() < 2 * 500 * 6000 + 50 * 20_000, "{:?}", rig.store.usage());
-    assert_eq!(rig.store.usage().disk_bytes, disk.used_bytes());
+    assert_eq!(rig.store.usage().disk_bytes, disk.file_bytes());
 }
 
 #[test]
@@ -338,6 +338,7 @@ fn a_store_that_opens_without_room_for_its_first_cut_says_that_it_is_stuck() {
     let mut rig = Harness::without_parity(Arc::new(disk.clone()), StoreConfig::tiny());
     (0..100).for_each(|_| drop(rig.write(&[(tag(0), 1000)])));
     rig.settle();
+    disk.resize_ballast(0).unwrap();
     disk.set_capacity(disk.used_bytes() + 20_000);
     while !rig.store.is_stuck() {
         let stamp = rig.store.held_through(SHARD, tag(1)).0 + 1;
@@ -394,7 +395,7 @@ fn writes_that_wait_for_a_sync_count_against_the_room_however_many_syncs_came_be
 }
 
 #[test]
-fn the_ballast_is_kept_while_room_is_short_and_refilled_after_use() {
+fn the_ballast_is_kept_however_much_room_there_is_and_refilled_after_use() {
     let disk = MemoryDisk::new(0);
     let mut rig = Harness::on(&disk);
     let mut ballast_at = |capacity_bytes| {
@@ -403,9 +404,9 @@ fn the_ballast_is_kept_while_room_is_short_and_refilled_after_use() {
         rig.settle();
         disk.ballast_bytes()
     };
-    assert_eq!([1000, 700, 1000].map(|kib| ballast_at(kib << 10)), [0, 12 << 10, 12 << 10]);
+    assert_eq!([1000, 700, 1000].map(|kib| ballast_at(kib << 10)), [12 << 10; 3]);
     assert!(ballast_at(disk.used_bytes()) < 12 << 10);
-    assert_eq!([700, 2000].map(|kib| ballast_at(kib << 10)), [12 << 10, 0]);
+    assert_eq!([700, 2000].map(|kib| ballast_at(kib << 10)), [12 << 10; 2]);
 }
 
 /// Has another program fill a disk of this size, and expects a trim to free it.
@@ -432,10 +433,8 @@ fn the_ballast_lets_a_trim_free_what_came_after_the_last_cut() {
     trim_what_came_after_the_last_cut(700 << 10);
 }
 
-/// The disk is filled at one stroke, from so much free space that the store has made no ballast.
 #[test]
-#[should_panic(expected = "the trim has freed nothing")]
-fn known_issue_a_trim_frees_what_came_after_the_last_cut_on_a_disk_with_no_byte_left() {
+fn so_it_does_if_a_roomy_disk_is_filled_at_one_stroke() {
     trim_what_came_after_the_last_cut(1 << 40);
 }
 

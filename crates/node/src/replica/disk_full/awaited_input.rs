@@ -33,6 +33,10 @@ pub(crate) struct AwaitedInput {
 pub(crate) struct LeftOut(Vec<usize>);
 
 impl LeftOut {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Turns the answer for the items that were taken into one for all.
     pub fn complete(&self, mut answer: Answer) -> Answer {
         if let Answer::Published(fates) = &mut answer

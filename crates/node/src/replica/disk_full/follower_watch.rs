@@ -1,9 +1,10 @@
 //! Which followers a leader counts on for its majority, and so whose disks decide what it [admits](super::admission).
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagline_log::NodeId;
-use tagline_store::DiskSpace;
+use tagline_store::{DiskSpace, Room};
 
 use crate::context::Context;
 use crate::health::Fitness;
@@ -60,7 +61,10 @@ impl FollowerWatch {
                 (cx.space_of(node), raft.raft_log.committed.saturating_sub(matched));
             let stall = self.stalls.get(&node);
             let wasted_turns = stall.map_or(0, |it| it.ticks / STALL_TICKS);
-            (is_absent, wasted_turns, if space >= DiskSpace::VeryLow { lacking } else { 0 }, space)
+            let lacking = if space >= DiskSpace::VeryLow { lacking } else { 0 };
+            // Among full ones the choice must be steady, since the others are left behind.
+            let spare_bytes = cx.room_of(node).producers_bytes().max(0);
+            (is_absent, wasted_turns, lacking, space, Reverse(spare_bytes))
         });
         // The worst go first. While voters change, a worse one may be needed by its group.
         for spare in followers.clone().into_iter().rev() {
@@ -118,7 +122,22 @@ impl FollowerWatch {
         self.unanswered_ticks.insert(follower, FIRST_ANSWER_TICKS + 1);
     }
 
-    /// How much room there is for an append at this leader.
+    /// The room that the replicas which commits need will have, once they have stored all that this node has admitted.
+    pub fn group_room(&self, log: &ReplicatedLog, cx: &Context) -> Room {
+        let own = cx.store.room().after(cx.admitted.queued_bytes);
+        let with = |followers: &[NodeId]| {
+            let others = followers.iter().filter(|&&it| it != cx.me);
+            others.map(|&it| cx.room_of(it)).fold(own, Room::shared_with)
+        };
+        let (all, staged_bytes) =
+            (with(&log.state.members.voters), log.state.transactions.staged_bytes());
+        match all.after(cx.tuning.backlog_bytes as u64 + staged_bytes).space() {
+            DiskSpace::Plenty => all,
+            _ => with(&self.counted_on(log, cx)),
+        }
+    }
+
+    /// How full those replicas are now, as far as it has heard.
     pub fn group_space(&self, log: &ReplicatedLog, cx: &Context) -> DiskSpace {
         let own = cx.store.space();
         if log.state.members.voters.iter().all(|&node| cx.space_of(node) <= own) {

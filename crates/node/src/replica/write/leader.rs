@@ -9,6 +9,7 @@ use tagline_store::DiskSpace;
 use super::follower_lag::FollowerLag;
 use super::proposals::Proposer;
 use super::replication_waits::ReplicationWaits;
+use crate::admitted::Admitted;
 use crate::context::Context;
 use crate::interface::ClientRequest;
 use crate::peer::message::Message;
@@ -117,6 +118,10 @@ impl Replica {
         self.leadership.as_ref()
     }
 
+    pub(crate) fn admitted(&self) -> Admitted {
+        self.leadership.as_ref().map(|it| it.proposer.admitted()).unwrap_or_default()
+    }
+
     /// `run_bytes` is as in [`ValidOperation`](tagline_log::validation::ValidOperation).
     pub fn handle_call(
         &mut self,
@@ -126,9 +131,9 @@ impl Replica {
         cx: &mut Context,
     ) {
         let leader = self.log.leader().filter(|&leader| leader != cx.me);
-        let (lacks_commit_point, space) = (
+        let (lacks_commit_point, room) = (
             self.history.lacks_commit_point(&self.log),
-            self.follower_watch.group_space(&self.log, cx),
+            self.follower_watch.group_room(&self.log, cx),
         );
         let is_unproven = self.fetcher.is_unproven_loss(&operation, &self.log, cx);
         let keeps_disk_full =
@@ -138,7 +143,7 @@ impl Replica {
             Some(_) if is_unproven => Err(Refusal::Busy),
             Some(_) if keeps_disk_full => Err(Refusal::DiskFull),
             Some(it) => {
-                it.proposer.enqueue(asker, (operation, run_bytes), &self.log.state, space, cx)
+                it.proposer.enqueue(asker, (operation, run_bytes), &self.log.state, room, cx)
             }
         };
         if let Err(refusal) = queued {

@@ -15,18 +15,19 @@ use tagline_log::{
     Answer, Command, FORMAT, Failure, Intake, NodeId, Operation, PublishItem, Query,
     RESERVED_STAMP_LEAD, Refusal, ShardId, Stamp,
 };
-use tagline_store::DiskSpace;
+use tagline_store::{DiskSpace, Room};
 
 use super::cut_pause::CutPause;
 use super::entry::{self, Payload};
 use super::expiry_check::{Holds, drop_held_trims};
 use super::round_pacer::RoundPacer;
+use crate::admitted::Admitted;
 use crate::context::Context;
 use crate::interface::ClientRequest;
 use crate::replica::clock::reader::ClockReader;
 use crate::replica::clock::tick_answers;
-use crate::replica::disk_full::admission::takes_room;
 use crate::replica::disk_full::awaited_input::{AwaitedInput, LeftOut};
+use crate::replica::disk_full::budget::{self, ReserveGuard, fits};
 use crate::replica::disk_full::fullness;
 use crate::tuning::Tuning;
 
@@ -54,6 +55,7 @@ pub(super) struct Proposer {
     wanted_ceiling: Stamp,
     proposed_ceiling: Stamp,
     awaited_input: AwaitedInput,
+    reserve_guard: ReserveGuard,
     intake: Intake,
     /// The group's room when the last operation came.
     group_space: DiskSpace,
@@ -96,6 +98,7 @@ impl Proposer {
             wanted_ceiling: Stamp::ZERO,
             proposed_ceiling: Stamp::ZERO,
             awaited_input: AwaitedInput::default(),
+            reserve_guard: ReserveGuard::default(),
             intake: Intake::default(),
             group_space: DiskSpace::Plenty,
             clock_reader: ClockReader::after(gap),
@@ -141,23 +144,36 @@ impl Proposer {
         (is_large && items.iter().all(|item| item.tag.space() == space)).then_some(space)
     }
 
-    /// Cuts an operation down to what the group's disks have room for. None if that is nothing.
+    /// Cuts an operation of this weight down to what the group's disks have room for.
     fn admit(
+        &mut self,
+        (operation, weight): (&mut Operation, u64),
+        state: &ShardState,
+        room: Room,
+        cx: &Context,
+    ) -> Result<LeftOut, Refusal> {
+        self.reserve_guard.check(operation, room.after(weight).space(), state)?;
+        let space = budget::space_for(operation, weight, room, (self.shard, state));
+        tick_answers::note_call(&mut self.intake, operation, space, &state.clock);
+        self.group_space = space;
+        if space == DiskSpace::Plenty {
+            self.awaited_input = AwaitedInput::default();
+        }
+        let does_fit = fits(operation, self.shard, space);
+        self.reserve_guard.note(operation, does_fit);
+        if does_fit {
+            return Ok(LeftOut::default());
+        }
+        self.admit_awaited(operation, state, space, cx).ok_or(Refusal::DiskFull)
+    }
+
+    fn admit_awaited(
         &mut self,
         operation: &mut Operation,
         state: &ShardState,
         space: DiskSpace,
         cx: &Context,
     ) -> Option<LeftOut> {
-        let space = space.max(space_after_commits(operation, state, cx));
-        tick_answers::note_call(&mut self.intake, operation, space, &state.clock);
-        self.group_space = space;
-        if space == DiskSpace::Plenty {
-            self.awaited_input = AwaitedInput::default();
-        }
-        if fits(operation, self.shard, space) {
-            return Some(LeftOut::default());
-        }
         let Operation::Command(command) = operation else { return None };
         let items = command.items_mut()?;
         let allowance_bytes = cx.store.awaited_input_allowance_bytes();
@@ -171,22 +187,25 @@ impl Proposer {
             || self.clock_reader.is_due
     }
 
-    /// Queues an operation. `space` is the group's, and `run_bytes` is as in
+    /// Queues an operation. `room` is the group's, and `run_bytes` is as in
     /// [`ValidOperation`](tagline_log::validation::ValidOperation).
     pub fn enqueue(
         &mut self,
         asker: ClientRequest,
         (mut operation, run_bytes): (Operation, usize),
         state: &ShardState,
-        space: DiskSpace,
-        cx: &Context,
+        room: Room,
+        cx: &mut Context,
     ) -> Result<(), Refusal> {
         if self.queued_bytes > cx.tuning.backlog_bytes || is_premature(&operation, state) {
             return Err(Refusal::Busy);
         }
-        let left_out = self.admit(&mut operation, state, space, cx).ok_or(Refusal::DiskFull)?;
-        let weight = weight(&operation, run_bytes, &cx.tuning);
+        let whole = weight(&operation, run_bytes, &cx.tuning);
+        let left_out = self.admit((&mut operation, whole as u64), state, room, cx)?;
+        let weight =
+            if left_out.is_empty() { whole } else { weight(&operation, run_bytes, &cx.tuning) };
         self.queued_bytes += weight;
+        cx.admitted.queued_bytes += weight as u64;
         if !self.is_quiet() {
             self.pacer.note_overlap(cx.time(), &cx.tuning);
         }
@@ -200,11 +219,16 @@ impl Proposer {
         Ok(())
     }
 
+    pub fn admitted(&self) -> Admitted {
+        let proposed_bytes = self.in_flight.iter().map(|it| it.bytes as u64).sum();
+        Admitted { queued_bytes: self.queued_bytes as u64, proposed_bytes }
+    }
+
     pub fn has_queued(&self) -> bool {
         !self.queue.is_empty()
     }
 
-    /// What was admitted while there was room can be more than a small reserve holds.
+    /// Other leaders, or other programs, may have taken the room by which these were admitted.
     pub fn refuse_queued_for_space(&mut self, cx: &mut Context) {
         self.queue.retain(|Queued { asker, operation, weight, .. }| {
             let stays = fits(operation, self.shard, DiskSpace::Critical);
@@ -324,6 +348,7 @@ impl Proposer {
 
     pub fn handle_tick(&mut self, state: &ShardState, cx: &mut Context) {
         self.clock_reader.handle_tick(self.shard, &state.clock, cx);
+        self.reserve_guard.handle_tick();
         self.queue.extend(self.pause.release(cx.time()));
     }
 
@@ -369,30 +394,6 @@ impl Proposer {
 fn is_premature(operation: &Operation, state: &ShardState) -> bool {
     let in_use = state.format.max(tagline_log::WIRE_VERSION);
     in_use < FORMAT && tagline_log::format::needed_for(operation) > in_use
-}
-
-/// A staged batch is stored again when it is published, so producers may not have the room for that copy.
-fn space_after_commits(operation: &Operation, state: &ShardState, cx: &Context) -> DiskSpace {
-    let staged_bytes = state.transactions.staged_bytes();
-    match operation {
-        Operation::Command(command) if staged_bytes > 0 && command.items().is_some() => {
-            cx.store.space_after(staged_bytes).min(DiskSpace::Low)
-        }
-        _ => DiskSpace::Plenty,
-    }
-}
-
-/// Producers are refused first and markers next, so that there is room for what leads to trimming.
-fn fits(operation: &Operation, shard: ShardId, space: DiskSpace) -> bool {
-    match operation {
-        Operation::Command(command) if takes_room(command, shard) => match command {
-            Command::Append(append) if append.reserved => space < DiskSpace::Critical,
-            // Producers have left room for it, and it frees as much as it takes.
-            Command::Slot(_) => space < DiskSpace::Critical,
-            _ => space < DiskSpace::Low,
-        },
-        _ => true,
-    }
 }
 
 /// About what an operation takes in a proposal, or more. Small slices weigh more than their bytes,
