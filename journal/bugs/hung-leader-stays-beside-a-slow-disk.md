@@ -9,3 +9,5 @@
 **Fix.** A sync that has run for 2 s counts as soon as it has taken twice as long as the peers' do. Disks that hang together stay level, so none of those gives way. If no peer is fast, the hang must last 10 s: without that, `nothing_moves_when_all_disks_are_slow_or_two_of_three` found a node sick for 2.2 s against its peers' 0.8.
 
 **Test.** `a_node_whose_syncs_hang_gives_way_beside_a_slow_disk_but_not_beside_one_that_hangs_too`.
+
+**What remains.** With both peers' syncs at 1 s, the hung node led on for 11.9, 11.9, 17.0 and 19.5 s, in `hung-leader-stays-while-all-its-peers-are-slow`. Its peers went on acknowledging records meanwhile.

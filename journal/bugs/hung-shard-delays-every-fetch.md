@@ -6,4 +6,4 @@
 
 **Cause.** By reading, `until_ready` waits for the lease's confirmation before it serves other partitions.
 
-No fix was tried, and it has no test. The lease stays, since the bug that it cures gave a wrong answer.
+No fix was tried. The case is `hung-shard-delays-the-rest-of-a-fetch`. The lease stays, since the bug that it cures gave a wrong answer.
