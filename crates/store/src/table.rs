@@ -94,6 +94,17 @@ impl Section {
         };
         (0..count).map_while::<Block, _>(next).collect()
     }
+
+    /// The blocks whose entries lie wholly within the last bytes of a section.
+    ///
+    /// Every entry is the same number of varints, and only a varint's last byte is below 128. So entries can be counted off from the end.
+    pub fn decode_end(bytes: &[u8]) -> Vec<Block> {
+        let mut starts = (1..=bytes.len()).rev().filter(|&at| bytes[at - 1] < 128);
+        // The first of them is the section's end.
+        starts.next();
+        let starts = starts.skip(Block::VARINTS - 1).step_by(Block::VARINTS);
+        starts.map_while(|at| Some(postcard::take_from_bytes(&bytes[at..]).ok()?.0)).collect()
+    }
 }
 
 /// Where a block's slices are.
@@ -120,6 +131,9 @@ pub(super) struct Block {
 }
 
 impl Block {
+    /// How many its encoding is made of. [`Section::decode_end`] relies on that.
+    const VARINTS: usize = 14;
+
     pub fn place_in(&self, file: FileName) -> Place {
         Place { file, offset: self.offset, len: self.len }
     }
@@ -256,5 +270,35 @@ impl TableBuilder {
     /// The outline, unless no slice was added.
     pub fn into_table(self, pages: u32) -> Option<Table> {
         (!self.table.sections.is_empty()).then_some(Table { pages, ..self.table })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_end_of_a_section_gives_just_the_entries_that_begin_after_its_first_byte(
+            entries in prop::collection::vec(prop::array::uniform14((any::<u32>(), 0..32u32)), 1..6),
+        ) {
+            let encode = |numbers: &[(u32, u32); 14]| {
+                let mut numbers = numbers.map(|(bits, shift)| bits >> shift);
+                // That one is the layout.
+                numbers[10] %= 3;
+                postcard::to_stdvec(&numbers).unwrap()
+            };
+            let entries = Vec::from_iter(entries.iter().map(encode));
+            let bytes = entries.concat();
+            for lost in 0..=bytes.len() {
+                let is_whole = |&nth: &usize| entries[..nth].concat().len() > lost;
+                let whole = (0..entries.len()).rev().filter(is_whole).map(|it| entries[it].clone());
+                let found = Section::decode_end(&bytes[lost..]);
+                let found = found.iter().map(|it| postcard::to_stdvec(it).unwrap());
+                prop_assert_eq!(Vec::from_iter(found), Vec::from_iter(whole));
+            }
+        }
     }
 }

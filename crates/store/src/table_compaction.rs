@@ -3,7 +3,7 @@
 //! Filing a cut, emptying segments, grouping by tag, merging and salvaging are all this. Trimmed
 //! slices are left out. Whatever is damaged in a table is mended from its [parity](super::parity), since
 //! no peer may have those slices either. Slices that stay damaged are left out and reported. Of a section
-//! or block that stays damaged, what lies before its first bad page is kept.
+//! or block that stays damaged, what lies before its first bad page is kept. Of a section, so is what lies after its last.
 
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
@@ -205,7 +205,8 @@ impl TableCompaction {
                     None => {
                         let (tags, after) = (section.tags.clone(), first.previous());
                         losses.push(Loss { tenancy, tags, after, through });
-                        Section::decode_start(&self.intact_start(pages, table.place_of(section))?)
+                        let [start, end] = self.intact_ends(pages, table.place_of(section))?;
+                        [Section::decode_start(&start), Section::decode_end(&end)].concat()
                     }
                 };
                 for block in blocks {
@@ -363,15 +364,18 @@ impl TableCompaction {
         Ok(fetched)
     }
 
-    /// The bytes of a place that lie before its first damaged page.
-    fn intact_start(&mut self, pages: &Pages, place: Place) -> Result<Bytes, IoFailure> {
+    /// The bytes of a place that lie before its first damaged page, and those after its last.
+    fn intact_ends(&mut self, pages: &Pages, place: Place) -> Result<[Bytes; 2], IoFailure> {
         let (mut parts, mut offset, end) = (Vec::new(), place.offset, place.offset + place.len);
         while offset < end {
             let next = (offset + 1).next_multiple_of(pages.payload_bytes()).min(end);
             parts.push(Place { offset, len: next - offset, ..place });
             offset = next;
         }
-        Ok(self.fetch(pages, &parts)?.into_iter().map_while(|part| part).flatten().collect())
+        let parts = self.fetch(pages, &parts)?;
+        let mut intact = parts.split(Option::is_none);
+        let ends = [intact.next(), intact.next_back()].map(Option::unwrap_or_default);
+        Ok(ends.map(|parts| parts.iter().flatten().flatten().copied().collect()))
     }
 
     fn load_runs(&mut self, pages: &Pages, pieces: &[&Piece]) -> Result<Vec<LoadedRun>, IoFailure> {
@@ -386,7 +390,10 @@ impl TableCompaction {
                 Source::Memory(packed) | Source::FullRun(packed) => (packed.clone(), true),
                 Source::Table(block, file) => match blocks.next().flatten() {
                     Some(packed) => (packed, true),
-                    None => (self.intact_start(pages, block.place_in(*file))?, false),
+                    None => {
+                        let [start, _] = self.intact_ends(pages, block.place_in(*file))?;
+                        (start, false)
+                    }
                 },
             };
             Ok(LoadedRun { packed, is_whole })

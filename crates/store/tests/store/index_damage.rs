@@ -116,6 +116,14 @@ fn what_a_section_lists_before_its_damaged_page_is_kept() {
     assert!(counts.last() > Some(&(SLICES / 2)), "{counts:?}");
 }
 
+/// Each tag has one block of one slice here, and a page has room for only so many entries of either kind.
+#[test]
+fn a_page_that_parity_cannot_mend_costs_a_section_only_the_entries_on_it() {
+    let most_on_a_page = page_start(1) as usize / 8;
+    let counts = salvaged_without_parity(SLICES as u32);
+    assert!(counts.iter().all(|&it| SLICES - it <= most_on_a_page), "{counts:?}");
+}
+
 #[test]
 fn no_one_damaged_page_of_an_index_loses_a_slice() {
     for tags in [1, 7, SLICES as u32] {
