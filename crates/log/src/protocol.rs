@@ -159,6 +159,9 @@ pub enum NodeQuery {
     Recover(Order),
     /// Asks the replicas of these shards where these tags [end](crate::read_index). Gets [`Reply::Ends`].
     Ends(Vec<(ShardId, Vec<Tag>)>),
+    /// As [`NodeQuery::Skip`], for an entry that may have been acknowledged. Its producers' later batches are kept.
+    #[serde(with = "crate::VariantSince::<23>")]
+    SkipAcknowledged((ShardId, u64)),
 }
 
 /// The outcome of an [`NodeQuery`].

@@ -127,9 +127,10 @@ impl Node {
                 self.replicas.values_mut().for_each(|replica| replica.prepare_to_stop(cx));
                 Reply::Status(self.status())
             }
-            NodeQuery::Skip(shard, index) => {
+            NodeQuery::Skip(shard, index) | NodeQuery::SkipAcknowledged((shard, index)) => {
+                let may_be_acknowledged = matches!(inquiry, NodeQuery::SkipAcknowledged(_));
                 if let Some(replica) = self.replicas.get_mut(&shard) {
-                    replica.order_skip(index, &self.context);
+                    replica.order_skip(index, may_be_acknowledged, &self.context);
                 }
                 Reply::Status(self.status())
             }

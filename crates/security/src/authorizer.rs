@@ -54,6 +54,7 @@ impl Authorizer {
                 | NodeQuery::Ends(_)
                 | NodeQuery::PrepareToStop
                 | NodeQuery::Skip(..)
+                | NodeQuery::SkipAcknowledged(_)
                 | NodeQuery::Milestones(_),
             ) => (!self.account.is_administrator())
                 .then_some(Response::Reply(*id, Reply::Owner(None))),

@@ -6,6 +6,7 @@ use tagline_log::shard::{ShardState, Stored};
 use tagline_log::{LogEnd, Placement, ShardId, StoredSnapshot};
 use tagline_store::{RecoveredShard, Store};
 
+use super::repair::skipped_entry::{self, Remains};
 use super::write::entry::{self, Decoded, Payload};
 use crate::deferred_apply::locate;
 use crate::peer::message;
@@ -43,7 +44,9 @@ pub(crate) fn apply_entries(
         }
         end = LogEnd { term: entry.term, index: entry.index };
         match entry::decode(entry) {
-            None if entries.iter().any(|later| entry::skips(later, entry.index)) => {}
+            None if entries.iter().any(|later| entry::skips(later, entry.index)) => {
+                skipped_entry::skip(state, entry.index, Remains::logged(entry.index, entries));
+            }
             None => return None,
             Some(Decoded::Change(change, version)) => {
                 if let Some(members) = state.members.after(&change, version) {
@@ -76,6 +79,7 @@ fn apply(
             state.format = Some(format).filter(|&it| it <= tagline_log::format::newest())?
         }
         Payload::Begin(_) | Payload::Compare | Payload::Skip(_) => {}
+        Payload::Remains(remains) => remains.apply(state),
         Payload::Enrol((node, disk)) => state.disks.enrol(node, disk, at),
     }
     Some(())

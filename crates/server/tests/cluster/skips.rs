@@ -1,6 +1,7 @@
-//! What a forced skip does to the entries after the one that it gives up. The command warns of it.
+//! What a forced skip does to the entries after the one that it gives up. The first tests have a shard of format 22.
 
 use tagline_log::protocol::NodeQuery;
+use tagline_log::transaction::*;
 use tagline_log::*;
 use tagline_store::Entry;
 
@@ -36,10 +37,18 @@ fn publish_numbered(trio: &mut Trio, texts: [&'static str; 3]) {
 }
 
 fn spoil_on_disk(trio: &mut Trio, node: NodeId) {
+    rewrite_poison(trio, node, |_| {});
+}
+
+/// Flips a bit of the entry that holds "poison", and lets `harm` do more to it.
+fn rewrite_poison(trio: &mut Trio, node: NodeId, harm: fn(&mut [u8])) {
     trio.edit_disk(node, |store, mut found| {
         let is_harmed = |entry: &mut Entry| {
             let mut data = entry.data.to_vec();
             let is_found = flip(&mut data, b"poison");
+            if is_found {
+                harm(&mut data);
+            }
             entry.data = data.into();
             is_found
         };
@@ -156,4 +165,131 @@ fn a_recovery_prefers_a_log_that_can_be_decoded_and_otherwise_names_the_entry_th
         trio.call(Command::Advance(Stamp::ZERO));
         assert_eq!(trio.read(trio.leader().unwrap()).unwrap(), kept);
     }
+}
+
+fn in_newest_format() -> Trio {
+    let mut trio = Trio::new();
+    let topology = trio.node(NODES[0]).topology().clone();
+    let topology = Topology { version: 2, raised_format: FORMAT, ..topology };
+    NODES.into_iter().for_each(|node| trio.node(node).set_topology(topology.clone()));
+    trio.call(Command::Advance(Stamp::ZERO));
+    trio.run(300);
+    trio
+}
+
+fn numbered(first: u32, text: &'static str) -> PublishItem {
+    let serial = Some(ProducerSequence { source: 7, epoch: 0, first, owner: 0 });
+    PublishItem::new(TAG, 1, serial, text.into())
+}
+
+/// The leader carries out these commands and is lost. Each that holds "poison" is damaged on both followers, and is skipped.
+fn after_forced_skips(commands: impl IntoIterator<Item = Command>) -> Trio {
+    let (mut trio, [leader, second, third]) = (in_newest_format(), NODES);
+    trio.network = poisoning(&[NODES[1], NODES[2]], false);
+    commands.into_iter().for_each(|it| trio.call(it));
+    trio.run(200);
+    trio.cut_power(leader);
+    trio.network = Box::new(|_, _| true);
+    while let Some(index) = halted_at(&trio, second) {
+        for node in [second, third] {
+            trio.inquire(node, NodeQuery::SkipAcknowledged((SHARD, index)));
+        }
+        let is_past = |trio: &Trio, node| trio.replica(node).applied >= index;
+        trio.wait_for("the skip", |trio| is_past(trio, second) && is_past(trio, third));
+    }
+    trio.call(Command::Advance(Stamp::ZERO));
+    trio.run(100);
+    trio
+}
+
+fn publishes(batches: &[(u32, &'static str)]) -> Vec<Command> {
+    batches.iter().map(|&(first, text)| Command::Publish(vec![numbered(first, text)])).collect()
+}
+
+#[test]
+fn a_forced_skip_keeps_the_later_records_of_a_producer_that_its_entry_still_names() {
+    let batches = [(0, "before"), (1, "poison"), (2, "poison"), (3, "after"), (4, "last")];
+    let mut trio = after_forced_skips(publishes(&batches));
+    NODES[1..].iter().for_each(|&node| trio.cut_power(node));
+    NODES.into_iter().for_each(|node| trio.start(node));
+    trio.call(Command::Publish(vec![numbered(5, "new")]));
+    trio.expect_everywhere(&["before", "after", "last", "new"]);
+}
+
+#[test]
+fn a_retry_of_the_batch_that_it_gave_up_is_not_acknowledged() {
+    let mut trio = after_forced_skips(publishes(&[(0, "poison"), (1, "after")]));
+    let answer = trio.answer(Command::Publish(vec![numbered(0, "poison")]));
+    assert_eq!(answer, Answer::Published(vec![Err(Refusal::MayBeStored)]));
+}
+
+#[test]
+fn a_producer_that_has_not_gone_on_or_has_sent_the_batch_again_loses_nothing() {
+    let mut trio = after_forced_skips(publishes(&[(0, "before"), (1, "poison")]));
+    trio.call(Command::Publish(vec![numbered(1, "retry")]));
+    assert_eq!(trio.read(trio.leader().unwrap()).unwrap(), ["before", "retry"]);
+
+    let batches = [(0, "poison"), (1, "after"), (0, "retry"), (1, "after")];
+    let mut trio = after_forced_skips(publishes(&batches));
+    assert_eq!(trio.read(trio.leader().unwrap()).unwrap(), ["retry", "after"]);
+}
+
+#[test]
+fn a_recovery_that_skips_an_entry_keeps_those_later_records_too() {
+    let mut trio = in_newest_format();
+    publish_numbered(&mut trio, ["before", "poison", "after"]);
+    NODES.into_iter().for_each(|node| trio.cut_power(node));
+    NODES[1..].iter().for_each(|&node| spoil_on_disk(&mut trio, node));
+    NODES[1..].iter().for_each(|&node| trio.start(node));
+    trio.run(100);
+    trio.recover();
+    trio.call(Command::Advance(Stamp::ZERO));
+    assert_eq!(trio.read(trio.leader().unwrap()).unwrap(), ["before", "after"]);
+}
+
+#[test]
+fn a_forced_skip_aborts_open_transactions_only_if_its_entry_had_a_part_of_one() {
+    let (owner, timeout_ms, producer) = (0, 60_000, Producer { source: 7, epoch: 0 });
+    let id = TransactionId { producer, number: 0 };
+    let home = |step| Command::Home(Box::new(("teller".into(), step)));
+    for (staged, plain, phase) in
+        [("poison", "plain", Phase::Aborting), ("staged", "poison", Phase::Committing)]
+    {
+        let header = SlotHeader {
+            home: SHARD,
+            name: "teller".into(),
+            owner,
+            timeout_ms,
+            last_aborted: None,
+        };
+        let mut trio = after_forced_skips([
+            home(HomeStep::Register { owner, fresh_source: 7, timeout_ms, renews: None }),
+            home(HomeStep::Open { owner, id, shards: vec![SHARD] }),
+            Command::Slot(Box::new((id, SlotStep::Open { header, tags: vec![TAG] }))),
+            Command::Stage(Stage::new(owner, producer, vec![numbered(0, staged)])),
+            Command::Publish(vec![PublishItem::new(TAG, 1, None, plain.into())]),
+        ]);
+        let answer = trio.answer(home(HomeStep::Decide { owner, id, commits: true }));
+        let Answer::Name(Some(name)) = answer else { panic!("{answer:?}") };
+        assert_eq!(name.last.unwrap().phase, phase);
+    }
+}
+
+/// Nothing then tells the producer's gap from one that made the leader refuse the later batch.
+#[test]
+#[should_panic(expected = "an acknowledged record after the entry is lost")]
+fn known_issue_a_forced_skip_loses_later_records_if_its_entry_cannot_be_parsed_at_all() {
+    let mut trio = in_newest_format();
+    publish_numbered(&mut trio, ["before", "poison", "after"]);
+    NODES.into_iter().for_each(|node| trio.cut_power(node));
+    for node in NODES {
+        rewrite_poison(&mut trio, node, |data| data.fill(0xff));
+    }
+    NODES.into_iter().for_each(|node| trio.start(node));
+    doubts_once_all_halt(&mut trio);
+    let order = (SHARD, halted_at(&trio, NODES[0]).unwrap());
+    NODES.into_iter().for_each(|node| trio.inquire(node, NodeQuery::SkipAcknowledged(order)));
+    trio.call(Command::Advance(Stamp::ZERO));
+    let kept = trio.read(trio.leader().unwrap()).unwrap();
+    assert!(kept == ["before", "after"], "an acknowledged record after the entry is lost");
 }

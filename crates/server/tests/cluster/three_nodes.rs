@@ -210,11 +210,23 @@ impl Trio {
     /// Waits for a leader, and then until it has carried out `command`.
     #[track_caller]
     pub fn call(&mut self, command: Command) {
+        self.answer(command);
+    }
+
+    /// The same, and gives its answer.
+    #[track_caller]
+    pub fn answer(&mut self, command: Command) -> Answer {
         self.wait_for("a leader", |trio| trio.leader().is_some());
         let id =
             self.request(self.leader().unwrap(), |id| Request::Call(id, SHARD, command.into()));
-        let is_success = |it: &Response| matches!(it, Response::Answer(of, Ok(_)) if *of == id);
-        self.wait_for("an answer", |trio| trio.responses.iter().any(is_success));
+        let find = |trio: &Self| {
+            trio.responses.iter().find_map(|it| match it {
+                Response::Answer(of, Ok(answer)) if *of == id => Some(answer.clone()),
+                _ => None,
+            })
+        };
+        self.wait_for("an answer", |trio| find(trio).is_some());
+        find(self).unwrap()
     }
 
     #[track_caller]

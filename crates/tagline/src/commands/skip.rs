@@ -15,7 +15,8 @@ const NODE_PATIENCE: Duration = Duration::from_secs(2);
 /// Longer than a node keeps the order.
 const PATIENCE: Duration = Duration::from_secs(15);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
-const AT_RISK: &str = "the entry's records, and all later records of the same producers and tasks";
+const AT_RISK: &str = "the entry's records, all later records of the same tasks, and those of \
+     any producer that the damaged entry no longer names";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,15 +25,16 @@ pub struct Args {
     /// The entry's index, as `tagline status` gives it
     index: u64,
     /// Go ahead although a replica does not answer, has not stopped at the entry, or has restarted
-    /// since it was written. If that one had applied it, the entry's records are lost, and so are the
-    /// later ones of their producers
+    /// since it was written. If that one had applied it, the entry's records are lost, and later ones
+    /// that depend on them may be too
     #[arg(long)]
     force: bool,
 }
 
 pub async fn run(client: &Client, Args { shard, index, force }: Args) -> anyhow::Result<()> {
     let (client, shard) = (client.with_patience(NODE_PATIENCE), ShardId(shard));
-    let place = client.topology().await.shards.remove(&shard);
+    let mut topology = client.topology().await;
+    let place = topology.shards.remove(&shard);
     let holders =
         Vec::from_iter(place.with_context(|| format!("there is no shard {shard}"))?.holders());
     let replicas = survey(&client, shard, &holders).await;
@@ -47,9 +49,15 @@ pub async fn run(client: &Client, Args { shard, index, force }: Args) -> anyhow:
         );
     }
 
+    let may_be_acknowledged =
+        halted.len() < holders.len() || replicas.iter().any(|(_, it)| it.may_have_applied_more);
+    let order = || match may_be_acknowledged && topology.format() >= 23 {
+        true => NodeQuery::SkipAcknowledged((shard, index)),
+        false => NodeQuery::Skip(shard, index),
+    };
     // Only one with the longest log can be elected, so all are told.
     for &node in &halted {
-        let reply = client.inquire(node, NodeQuery::Skip(shard, index)).await;
+        let reply = client.inquire(node, order()).await;
         ensure!(!matches!(reply, Ok(Reply::Owner(_))), "you have no right to skip an entry");
     }
     let deadline = Instant::now() + PATIENCE;

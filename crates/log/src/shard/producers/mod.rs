@@ -11,6 +11,7 @@
 //! [`ProducerSequence`]: crate::Serial
 
 mod eviction;
+mod lost;
 mod moved;
 mod quotas;
 mod retry_filter;

@@ -45,7 +45,7 @@ pub(super) struct Window {
     /// [may reuse numbers](RetryEvidence::may_reuse_numbers). Unlike `batches`, a [`Summary`] keeps it.
     #[serde(with = "FieldSince::<19>")]
     only_batch: Option<NonZeroU32>,
-    /// Unless it is zero, the producer [began midway](RetryEvidence::may_begin_midway), and what looks like a retry
+    /// Unless it is zero, the producer [began midway](RetryEvidence::may_begin_midway) or has lost a batch, and what looks like a retry
     /// may be another batch with the same contents. That ends with the first batch stored from this logged time on.
     #[serde(with = "FieldSince::<21>")]
     unsure_until_ms: u64,
@@ -100,9 +100,13 @@ impl Window {
     };
 
     /// One that knows only where a part ends, and so takes nothing for a retry.
-    pub fn after(ProducerBatch { serial, count, .. }: ProducerBatch) -> Self {
-        let next = serial.first.wrapping_add(count) & MAX_SEQUENCE;
-        Self { epoch: serial.epoch, next, ..Self::EMPTY }
+    pub fn after(part: ProducerBatch) -> Self {
+        Self { epoch: part.serial.epoch, next: part.next_number(), ..Self::EMPTY }
+    }
+
+    /// The same, if its last batch is not stored after all. For a while nothing is then taken for a retry.
+    pub fn with_lost_batch(self) -> Self {
+        Self { unsure_until_ms: self.batches[0].at.logged_ms.saturating_add(IDLE_MS), ..self }
     }
 
     pub fn check(&self, part: ProducerBatch, time_ms: u64) -> Result<Verdict, Refusal> {

@@ -17,6 +17,8 @@ pub(crate) struct Halted {
     pub backlog_bytes: usize,
     /// The tick at which an operator said to skip the entry.
     pub skip_ordered_at: Option<u64>,
+    /// Whether that order says that the entry may have been acknowledged.
+    pub may_be_acknowledged: bool,
     /// Whether the store has slices from a peer that applied the entry. They cannot be taken back.
     pub has_imported: bool,
 }
@@ -24,7 +26,14 @@ pub(crate) struct Halted {
 impl Halted {
     pub fn new(reason: Halt) -> Self {
         let (backlog, backlog_bytes, skip_ordered_at, has_imported) = Default::default();
-        Self { reason, backlog, backlog_bytes, skip_ordered_at, has_imported }
+        Self {
+            reason,
+            backlog,
+            backlog_bytes,
+            skip_ordered_at,
+            may_be_acknowledged: false,
+            has_imported,
+        }
     }
 }
 

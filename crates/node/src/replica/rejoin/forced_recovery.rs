@@ -15,6 +15,7 @@ use crate::replica::log::ReplicatedLog;
 use crate::replica::offline_apply::apply_entries;
 use crate::replica::rejoin::enrolment::logged_disks;
 use crate::replica::rejoin::poll::RejoinState;
+use crate::replica::repair::skipped_entry::{self, Remains};
 use crate::replica::write::entry::{self, Decoded, Payload};
 
 /// For how long a replica is held, if no recovery follows.
@@ -283,9 +284,14 @@ impl Replica {
             Decoded::Payload(Payload::Skip(index)) => Some(index),
             _ => None,
         }));
-        for entry in &entries {
+        for (nth, entry) in entries.iter().enumerate() {
             if skips.contains(&entry.index) || !self.apply(entry, cx) {
-                self.log.state.edit(|it| it.skipped.push(entry.index));
+                let remains = match skips.contains(&entry.index) {
+                    true => Remains::logged(entry.index, &entries),
+                    false => (self.log.state.format >= skipped_entry::FORMAT)
+                        .then(|| Remains::of(&Vec::from_iter(&entries[nth..]))),
+                };
+                self.log.state.edit(|it| skipped_entry::skip(it, entry.index, remains));
                 self.log.advance_to(entry);
             }
         }

@@ -26,6 +26,7 @@ use crate::replica::links::PeerLinks;
 use crate::replica::log::Halted;
 use crate::replica::log::ReplicatedLog;
 use crate::replica::repair::catch_up::ReplicaFetcher;
+use crate::replica::repair::skipped_entry::{self, Remains};
 use crate::replica::write::entry::{self, Payload};
 use crate::replica::write::raft_log;
 
@@ -79,7 +80,8 @@ impl Replica {
                 continue;
             } else if entries.iter().any(|later| entry::skips(later, entry.index)) {
                 tracing::warn!(shard = %self.log.shard, index = entry.index, "skipping an entry, as an operator has ordered");
-                self.log.state.edit(|it| it.skipped.push(entry.index));
+                let remains = Remains::logged(entry.index, &entries);
+                self.log.state.edit(|it| skipped_entry::skip(it, entry.index, remains));
                 self.log.advance_to(&entry);
             } else {
                 self.halt(Halt::Undecodable { index: entry.index }, cx);
@@ -116,8 +118,17 @@ impl Replica {
             && self.log.is_confirmed()
             && !self.log.has_skip_in_log()
         {
-            let data = entry::encode(&Payload::Skip(index), 0);
-            self.log.raft.propose(Vec::new(), data).expect("a halted leader hands nothing over");
+            let has_remains = self.log.state.format >= skipped_entry::FORMAT
+                && self.log.halted.as_ref().is_some_and(|it| it.may_be_acknowledged);
+            let remains = has_remains.then(|| Remains::of(&Vec::from_iter(self.log.unapplied())));
+            let remains =
+                remains.map(|it| entry::encode_in(self.log.state.format, Payload::Remains(it), 0));
+            for data in remains.into_iter().chain([entry::encode(&Payload::Skip(index), 0)]) {
+                self.log
+                    .raft
+                    .propose(Vec::new(), data)
+                    .expect("a halted leader hands nothing over");
+            }
         }
         if cx.ticks.is_multiple_of(ASK_TICKS) {
             ask_for_state(&self.log, &self.links, &self.fetcher, cx);
@@ -125,13 +136,14 @@ impl Replica {
     }
 
     /// Takes an operator's order to skip the entry at `index`, if it has halted there.
-    pub fn order_skip(&mut self, index: u64, cx: &Context) {
+    pub fn order_skip(&mut self, index: u64, may_be_acknowledged: bool, cx: &Context) {
         if let (true, Some(halted)) = (self.log.undecodable() == Some(index), &mut self.log.halted)
             && halted.skip_ordered_at.is_none_or(|at| cx.ticks - at >= SKIP_ORDER_TICKS.end)
             && !halted.has_imported
         {
             tracing::warn!(shard = %self.log.shard, index, "an operator has ordered an entry skipped");
-            halted.skip_ordered_at = Some(cx.ticks);
+            (halted.skip_ordered_at, halted.may_be_acknowledged) =
+                (Some(cx.ticks), may_be_acknowledged);
             self.fetcher.drop_offer();
         }
     }

@@ -5,5 +5,6 @@ pub(crate) mod catch_up;
 pub(crate) mod consistency_check;
 pub(crate) mod copies;
 pub(crate) mod halt;
+pub(crate) mod skipped_entry;
 mod unrepairable;
 mod wholeness;

@@ -16,6 +16,7 @@ use tagline_log::{Command, DiskId, LogEnd, NodeId, PublishItem, Stamp, VariantSi
 use tagline_store::READ_ONCE;
 
 use super::packed_items::{self, SINCE_FORMAT};
+use crate::replica::repair::skipped_entry::Remains;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Payload<B> {
@@ -38,6 +39,9 @@ pub(crate) enum Payload<B> {
     /// From here on, this disk counts for this node: see [`enrolment`](crate::replica::rejoin::enrolment).
     #[serde(with = "VariantSince::<19>")]
     Enrol((NodeId, DiskId)),
+    /// What is known of an entry that is about to be skipped.
+    #[serde(with = "VariantSince::<23>")]
+    Remains(Remains),
 }
 
 impl<B> Payload<B> {
@@ -151,11 +155,26 @@ pub(crate) fn decode(entry: &Entry) -> Option<Decoded<'_>> {
     if crc_fast::crc32_iscsi(body) != u32::from_le_bytes(*checksum) {
         return None;
     }
+    decode_body(body).map(Decoded::Payload)
+}
+
+/// The commands that an entry seems to have, whatever its checksum says. None if it cannot be parsed at all.
+pub(crate) fn commands_despite_damage(entry: &Entry) -> Option<Vec<Command<&[u8]>>> {
+    if entry.entry_type == EntryType::EntryConfChangeV2 {
+        return Some(Vec::new());
+    }
+    Some(match decode_body(entry.data.split_last_chunk::<4>()?.0)? {
+        Payload::Proposal(it) | Payload::Values(_, it) | Payload::ColdStart(it) => it.commands,
+        _ => Vec::new(),
+    })
+}
+
+fn decode_body(body: &[u8]) -> Option<Payload<&[u8]>> {
     let (mut payload, mut rest) = format::take::<Payload<&[u8]>>(body).ok()?;
     if format::of(body) >= SINCE_FORMAT {
         packed_items::unpack(&mut rest, payload.commands())?;
     }
-    rest.is_empty().then_some(Decoded::Payload(payload))
+    rest.is_empty().then_some(payload)
 }
 
 /// Raft encodes a change of members itself, so ours travels in the context field, with a checksum.

@@ -248,6 +248,9 @@ impl Replica {
                 self.apply_proposal(proposal, entry, cx)
             }
             Decoded::Payload(Payload::Compare) => self.take_digest(cx),
+            Decoded::Payload(Payload::Remains(remains)) => {
+                self.log.state.edit(|it| remains.apply(it))
+            }
             Decoded::Payload(Payload::Skip(index)) if self.log.state.skipped.contains(&index) => {}
             Decoded::Payload(Payload::Skip(index)) => self.halt(Halt::Diverged { index }, cx),
         }

@@ -75,7 +75,7 @@ fn stopped_shard(plan: &ShardPlan, findings: &Findings) -> String {
     }
     if !plan.undecodable.is_empty() {
         losses.push(format!(
-            "THE RECORDS of entry {}, which cannot be decoded, and the later records of their producers",
+            "THE RECORDS of entry {}, which cannot be decoded, and perhaps the later records of their producers",
             list(&plan.undecodable)
         ));
     }
