@@ -53,3 +53,8 @@ The leader was the other one. It could neither fetch the difference nor prove it
 
 A stalled repair now narrows the store's gap to what it still lacks, as a backfill does. The rest of a gap stays a doubt if it was one, so a table whose reads only fail for a while is still kept.
 Answering "I lack it" for the whole gap would have ended the wait too, but would have given up records that a survivor has. `salvage.rs` has the scene.
+
+## Why a restore cannot make up for a recovery under wrong clocks
+
+Take two runs from one backup. In one, all clocks then run a day ahead, `recover` moves the offsets by them, and the clocks are put right. In the other, nothing happens. Both clusters are lost, and restored at the same moment.
+The backup and the clock are the same, so both get the same offsets. Those are too low in the first run, and any margin is too small for clocks that were further ahead. Nor could `recover` have refused, since every clock that it could ask agreed.

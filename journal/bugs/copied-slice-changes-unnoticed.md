@@ -14,3 +14,6 @@ It was not built, since it would add four bytes to an entry of the index that no
 **Tests.** `a_page_that_changes_on_its_way_is_copied_from_another_peer`, in `crates/server/tests/cluster/wrong_state.rs`, fails without the fix. The test after it is expected to fail, for a slice that changes later.
 
 **Cost.** One pass of CRC-32C over each copied page on both nodes' log threads, and up to six bytes in each page. That was not measured.
+
+**What a stored checksum would leave.** In one run a producer sends "click", and a bit flips just before the first checksum is taken. In the other it sends "blick". Every node then has the same bytes and the same checksums.
+A flip just after the last check is as invisible. So a checksum with each slice would close the gap in a copy, and not the gaps at both ends. It has not been tried.

@@ -17,15 +17,20 @@ It could not change any data, since such a page fails its checksum. Now every re
 **Records in the table.** The parity covers the slices that were moved into a table too, but at first a rewrite mended only the index. One bad page then cost 3 of 60 slices, as [a review](../reviews/write-paths-and-a-followed-registry.md) found.
 Now a rewrite mends whatever it reads from a table. Segments have no parity. Tests that lose a record on purpose also damage the parity of its table (`tests/harness/table_parity.py`), so they lose the same records wherever those lie.
 
-**Options.** A second copy of the index would double what every checkpoint writes of it. An absolute base for each page would not save what the bad page itself lists.
+**The rest of a section.** Where parity could not help, a bad page also cost all that its section listed after it. That is up to 256 blocks of 256 slices, against about 500 slices on a page of blocks.
+A section's entries need no base, since each is absolute. Only their boundaries were unknown. Each is 14 varints, and a varint's last byte is its only one below 128, so they can be counted off from the section's end.
+A rewrite now keeps those too. That needs no new format, so it also helps the tables that are already written, and costs nothing.
+
+**Options.** The index cannot be rebuilt from the records. A slice in a segment is part of a Raft entry, and its offset, and whether it was stored at all, followed from a state that is long gone.
+Two runs can have the same entry, which was a new batch in one and a retry in the other. A second copy of the index would double what every checkpoint writes of it. An absolute base for each page would not save what the bad page itself lists.
 Parity for large tables only would leave a quiet store, whose tables are all small, as it was.
 
 The parity page was first turned down for its cost. In `entries_in_value_logs_are_never_rewritten_however_their_lives_differ`, writes to tables rose to 6.5% of all, against a bound of 5%.
 That test has a checkpoint every 512 KiB, where a node has one every 256 MiB or ten seconds, so its tables have two or three pages. It is unchanged, and like most of the store's tests runs without parity, as format 21 does. The simulator runs with it, and another test bounds it at the usual sizes, to a thousandth of what is written.
 
-**What remains.** With three bad pages in one table, or in a table from before format 22, what a bad page of the index lists is still lost, and so is the rest of its block or section. Nothing marks where the next entry begins,
-and the slices cannot be found without the index: those that were moved into a table have no headers, and those in segments have no offsets.
+**What remains.** With three bad pages in one table, or in a table from before format 22, what a bad page of the index lists is still lost. So is the rest of the one block that it ends in, which is under 256 slices, and whatever a section lists between two bad pages.
+The slices cannot be found without the index: those that were moved into a table have no headers, and those in segments have no offsets.
 
-**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of a table in turn, with 1, 7 and 60 tags, and each pair of pages, and loses none of 60 slices. It does the same to a table that holds its slices. Its last test is expected to fail, for what remains.
+**Tests.** `crates/store/tests/store/index_damage.rs` damages each page of a table in turn, with 1, 7 and 60 tags, and each pair of pages, and loses none of 60 slices. It does the same to a table that holds its slices. `a_page_that_parity_cannot_mend_costs_a_section_only_the_entries_on_it` covers the rest of a section. The last test is expected to fail, for what remains.
 
 **Cost.** 8 KiB for each table. A damaged table is read whole, once for each 16 MiB of its rewrite that meets the damage.

@@ -31,12 +31,23 @@ The peers' logs count, so this also covers a replica on an empty or old disk tha
 **Cost.** The status of a replica has one more field, in format 18. Once a replica of a halted shard has been restarted, the skip needs `--force` even if nothing was acknowledged, since no node can tell.
 The audit's `spoil_entries` therefore forces a skip at which all replicas have halted, where it used to run it without `--force`.
 
-## With `--force` (a loss that the operator confirms)
+## With `--force` (partly fixed)
 
 **How it shows.** A halted follower goes on acknowledging entries, so the leader commits and answers later ones. After the skip these are applied to a state that lacks the skipped entry.
 An idempotent producer or a writer that had a record in it now has a gap, and all its later records are refused, although they were acknowledged. The command and the guide spoke only of the one entry. They now say this.
 
-**Why the skip cannot keep them.** A verdict is reached when an entry is applied, and is not stored. Take two runs whose later entries are the same. In one the lost entry held a producer's batch 1, and its batch 2 was acknowledged.
+**Fix, from format 23.** Nearly all of an entry is records, so a damaged one mostly still shows whose batches it held. The replica that leads for the skip parses its copy without the checksum, and logs what it finds just before the skip (`node/src/replica/repair/skipped_entry.rs`).
+A producer is moved past a lost batch only if that was its next, a later entry goes on from the batch's end, and none repeats the batch. So a damaged number fits nowhere, and changes nothing. No record of the entry is stored, and a retry of one gets an error.
+A recovery that skips an entry does the same. A skip at which no replica can have applied the entry is unchanged, since its producers lose nothing by retrying.
+
+A transaction could also commit without a batch that the entry had staged. If the entry has any step of a transaction, or cannot be parsed, the skip now aborts the shard's open transactions, as a recovery does.
+One that was committed before the skip stays so, and may lack records.
+
+**Cost.** If the entry was not acknowledged after all, and its producer had a second batch in the log, the first now fails where its retry would have been stored. For 15 minutes of logged time, that producer's other retries on the partition get an unknown outcome.
+
+**What remains.** A task's later records are still refused, because its output and state must be a prefix of what it wrote. So are a producer's if the damage has hit its numbers, or has left nothing to parse.
+
+**Why the skip cannot keep those.** A verdict is reached when an entry is applied, and is not stored. Take two runs whose later entries are the same. In one the lost entry held a producer's batch 1, and its batch 2 was acknowledged.
 In the other it held something else, and batch 2 was refused as out of order. The replicas that are left hold the same bytes in both, unless the damage happens to spare what tells them apart. To store batch 2 would make a refused record appear, and out of its order.
 
 **What was tried.** If a leader answers only once a majority has *applied* an entry, nothing from the bad one on is ever acknowledged. [A trial of that](diverged-replica-serves.md) prevented this loss, and was not kept.
@@ -60,4 +71,5 @@ If the only follower's copy goes bad in that time and the leader is then lost, n
 [A later review](../reviews/drains-and-vouches.md#two-open-bugs) saw no small and safe fix, and tried none.
 
 **Tests.** In `crates/server/tests/cluster/skips.rs`, `a_forced_skip_loses_records_that_were_numbered_after_those_of_its_entry` damages the entry on the way,
-and `it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk` after that. `an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped` fails with the first form.
+under format 22, and `it_does_so_too_if_the_entry_was_damaged_between_its_arrival_and_the_disk` after that. `an_entry_that_is_bad_on_the_leader_before_anyone_else_has_it_can_be_skipped` fails with the first form.
+The tests from `a_forced_skip_keeps_the_later_records_of_a_producer_that_its_entry_still_names` on cover the fix. The last of them is expected to fail, for an entry that cannot be parsed.

@@ -11,5 +11,15 @@ The backup, the nodes and every request are the same in both, since a restarted 
 | --- | --- |
 | Give such a group the partition's first offset | It [rewinds](../../tests/cases/restarted-consumer-is-rewound-after-a-restore) every consumer that asks for the latest records. |
 | Give it the offset of the restore | `OffsetFetch` does not show `auto.offset.reset`, so every new group with `earliest` would skip all that the backup has. |
-| Give it an offset that is out of range, and answer the question for the end that follows with the offset of the restore | That tells `latest` from `earliest`, and would pass the case. But it gets the second run wrong: for as long as the rule lasts, each new group would get all since the restore. Programs that read their committed offsets would see a false one. It was not built. |
+| Give it an offset that is out of range, and answer the question for the end that follows with the offset of the restore | That tells `latest` from `earliest`. It was built, and failed as described below. |
 | Refuse a group without offsets until an operator allows it | No new consumer could start after a restore, not even one with `earliest`. |
+
+**The attempt.** [The patch](../a-false-offset-for-unknown-groups.patch) gives a group without an offset the offset 2^53. The connection that fetches it is then told that the partition ends where it was restored. It made three things worse.
+
+| Program | Without the patch | With it |
+| --- | --- | --- |
+| A new group that asks for the latest records | It got 0 of 200 earlier records. | It got the 100 since the restore. This is the second run above. |
+| One that reads from offset 0 if its group has committed nothing | It got all 200. | **It missed the backup's 100,** since it believed the false offset and was then reset. |
+| The case's restarted consumer | It skipped 100. | Its commit failed with `_NO_OFFSET` in 4 of 4 runs. librdkafka seems to commit nothing below the offset that it was told. |
+
+So the cure trades one loss for another. The case [`new-groups-start-where-they-ask-after-a-restore`](../../tests/cases/new-groups-start-where-they-ask-after-a-restore) has the first two programs, and guards against it.

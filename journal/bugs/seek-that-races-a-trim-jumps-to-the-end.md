@@ -20,6 +20,9 @@ They now also go by the first offset (`so_it_does_if_those_records_have_expired_
 **What remains.** Leases are in the leader's memory, and belong to a connection. So the race is still there if the leader changes between the two requests, if they are over ten seconds apart, or if they come on different connections.
 That is so with franz-go, which by default goes to the beginning and not to the end. A compacted topic that also deletes is not covered. To put leases in the log would make each such question a write.
 
+No fix can cover a fetch that comes at any later time. In one run, a consumer is told the first offset and fetches it an hour later. In the other it never comes back. Until then the node sees the same in both, and in the second retention must free the space.
+Once it has, the fetch can only get the error, after which the client chooses the end by itself. A change of leader is different: leases in the log would cure that, and have not been tried.
+
 ## An earlier attempt, which was undone
 
 A connection remembers for ten seconds which first offset it was given. A fetch of just that offset is served from the present first one, as if the ListOffsets had come later.
