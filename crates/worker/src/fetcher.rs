@@ -59,7 +59,11 @@ impl Fetcher {
                 Ok(None) => false,
                 Ok(Some(batch)) => {
                     slices.extend(batch.slices);
-                    batch.ended
+                    // Coming back shows the session that this batch is finished with.
+                    if !batch.ended {
+                        continue;
+                    }
+                    true
                 }
                 Err(ReadError::Trimmed(_)) => true,
                 Err(error) => return Err(error.into()),

@@ -84,6 +84,8 @@ impl LookupPolls {
         };
         node.expects_more = batch.expects_more;
         for summoner in batch.summoners {
+            // A node that has no shard of these tasks may have joined unnoticed. It summons again until it is polled.
+            session.hear_of(summoner);
             let node = self.nodes.entry(summoner).or_default();
             (node.expects_more, node.retry_at) = (true, Duration::ZERO);
         }

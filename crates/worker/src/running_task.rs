@@ -20,6 +20,7 @@ use super::start_offset_check::StartOffsetCheck;
 use super::task_session::TaskSession;
 
 /// What each shard may send a feed ahead of its processing, unless the task takes more in 200 ms. Beyond that, lag stays in the log.
+/// It is less while the thread's reads together are [short of memory](tagline_log::Session::limit_unread_bytes).
 const WINDOW_BYTES: usize = 512 << 10;
 /// The packets a second that all senders of a shuffle together may push to one thread. A packet can
 /// cost a small machine 50 µs, so this leaves it most of a core for the events in them.
@@ -258,7 +259,10 @@ impl RunningTask {
         task: &mut Task,
     ) -> Result<(), TaskError> {
         for reading in &mut self.readings {
-            if !reading.is_ready() || !task.wants(reading.feed) {
+            if !reading.is_ready() {
+                continue;
+            } else if !task.wants(reading.feed) {
+                reading.read.inspect(|&read| link.session.note_progress(read));
                 continue;
             } else if let Some(tag) = reading.gap_check.lost() {
                 return Err(TaskError::Lost(tag));

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::moved_tags::MovedTags;
+use super::read_turns::{Admission, Holding};
 use super::read_window::ReadWindow;
 use crate::protocol::{Delivery, MAX_WINDOW_BYTES, RequestId, Subscription};
 use crate::{Cursor, Moved, NodeId, OffsetGaps, ShardId, Slice, Stamp, Tag};
@@ -139,6 +140,7 @@ pub(super) struct Merge {
     pub failure: Option<ReadError>,
     /// The reader was told that there is something to take, and has not come for it yet.
     pub announced: bool,
+    pub holding: Holding,
     trails: MovedTags,
     /// The highest [`Delivery::barrier`], seal of one of the tags, or slice of the barrier tag.
     pub barrier: Stamp,
@@ -151,11 +153,12 @@ pub(super) struct Merge {
 /// What has come from one shard.
 pub(super) struct Inlet {
     tags: Vec<(Tag, Option<Stamp>)>,
-    queue: VecDeque<Slice>,
+    pub queue: VecDeque<Slice>,
     frontier: Stamp,
     /// The highest stamp that the shard was asked to reach.
     nudged: Stamp,
-    window: ReadWindow,
+    pub window: ReadWindow,
+    pub admission: Admission,
     pub subscription: Option<(NodeId, RequestId)>,
     /// How many subscriptions have failed, to try another replica each time.
     pub failures: u64,
@@ -174,6 +177,7 @@ impl Merge {
             spec,
             inlets: BTreeMap::new(),
             announced: false,
+            holding: Holding::default(),
             barrier: Stamp::ZERO,
             given: Stamp::ZERO,
             gaps: BTreeMap::new(),
@@ -197,6 +201,7 @@ impl Merge {
                 frontier: Stamp::ZERO,
                 nudged: Stamp::ZERO,
                 window: ReadWindow::new(spec.window_bytes, spec.may_window_grow),
+                admission: Admission::Open,
                 subscription: None,
                 failures: 0,
             }
@@ -204,14 +209,14 @@ impl Merge {
     }
 
     /// A subscription that carries on where `shard`'s last one stopped, unless it has one.
-    pub fn resume(&mut self, shard: ShardId) -> Option<Subscription> {
+    pub fn resume(&mut self, shard: ShardId, window_limit: usize) -> Option<Subscription> {
         let inlet = self.inlets.get_mut(&shard)?;
         let queued: usize = inlet.queue.iter().map(Slice::weight).sum();
         if inlet.subscription.is_some() || self.failure.is_some() {
             return None;
         }
         inlet.nudged = Stamp::ZERO;
-        let window_bytes = inlet.window.restart(queued);
+        let window_bytes = inlet.window.restart(queued, window_limit);
         let resumed = |&(tag, after): &(Tag, Option<Stamp>)| {
             (tag, after.map(|after| after.max(inlet.frontier)))
         };
@@ -304,12 +309,13 @@ impl Merge {
         self.inlets.values().filter(move |_| is_open).flat_map(|inlet| &inlet.queue)
     }
 
-    pub fn take(&mut self, tick: u64) -> Result<Option<Batch>, ReadError> {
+    pub fn take(&mut self, tick: u64, window_limit: usize) -> Result<Option<Batch>, ReadError> {
         self.announced = false;
         let (limit, mut slices) = (self.limit(), Vec::new());
         for inlet in self.inlets.values_mut().filter(|inlet| !inlet.queue.is_empty()) {
             let ready = inlet.queue.partition_point(|slice| slice.mark.stamp <= limit);
-            inlet.window.note_taken(tick, inlet.queue.range(..ready).map(Slice::weight).sum());
+            let bytes = inlet.queue.range(..ready).map(Slice::weight).sum();
+            inlet.window.note_taken(tick, bytes, window_limit);
             if slices.is_empty() && ready == inlet.queue.len() {
                 slices = std::mem::take(&mut inlet.queue).into();
             } else {
@@ -329,14 +335,6 @@ impl Merge {
         let gaps = Vec::from_iter(std::mem::take(&mut self.gaps));
         let moves = self.trails.take_news();
         Ok(Some(Batch { slices, frontier: self.given, ended, gaps, moves }))
-    }
-
-    /// Credit to give back, once there is enough to be worth a message.
-    pub fn credits(&mut self) -> impl Iterator<Item = (NodeId, RequestId, u32)> {
-        self.inlets.values_mut().filter_map(|inlet| {
-            let (node, id) = inlet.subscription?;
-            Some((node, id, inlet.window.take_credit()?))
-        })
     }
 
     /// The shards that hold the reader back, with the stamp that each should reach.

@@ -16,6 +16,7 @@ mod merge;
 mod moved_tags;
 mod moves;
 mod pipeline;
+mod read_turns;
 mod read_window;
 mod reads;
 mod router;

@@ -34,14 +34,15 @@ impl ReadWindow {
         }
     }
 
-    /// The credit with which a new subscription begins.
-    pub fn restart(&mut self, queued_bytes: usize) -> usize {
+    /// The credit with which a new subscription begins. Here and below, the window has at most `limit_bytes`.
+    pub fn restart(&mut self, queued_bytes: usize, limit_bytes: usize) -> usize {
+        self.bytes = self.bytes.max(self.least_bytes).min(limit_bytes);
         let credit_bytes = self.bytes.saturating_sub(queued_bytes);
         self.owed_bytes = self.bytes as i64 - (credit_bytes + queued_bytes) as i64;
         credit_bytes
     }
 
-    pub fn note_taken(&mut self, tick: u64, taken_bytes: usize) {
+    pub fn note_taken(&mut self, tick: u64, taken_bytes: usize, limit_bytes: usize) {
         let (ticks, mut bytes) = (tick - self.period_start_tick, self.bytes);
         if ticks >= PERIOD_TICKS {
             bytes = self.taken_bytes / ticks as usize * PERIOD_TICKS as usize;
@@ -50,9 +51,13 @@ impl ReadWindow {
         self.taken_bytes += taken_bytes;
         // A slow reader takes a whole window at a time, which must not renew it.
         let bytes = if tick > self.period_start_tick { bytes.max(self.taken_bytes) } else { bytes };
-        let bytes = bytes.clamp(self.least_bytes, self.most_bytes);
+        let bytes = bytes.clamp(self.least_bytes, self.most_bytes).min(limit_bytes);
         self.owed_bytes += (taken_bytes + bytes) as i64 - self.bytes as i64;
         self.bytes = bytes;
+    }
+
+    pub fn owed_bytes(&self) -> usize {
+        self.owed_bytes.max(0) as usize
     }
 
     /// Credit to give back, once there is enough to be worth a message.
@@ -78,7 +83,7 @@ mod tests {
     impl Feed {
         fn new(may_grow: bool) -> Self {
             let mut window = ReadWindow::new(LEAST, may_grow);
-            Self { credit_bytes: window.restart(0), window, tick: 0 }
+            Self { credit_bytes: window.restart(0, usize::MAX), window, tick: 0 }
         }
 
         /// Offers so many bytes at each take. Gives how many of the offers exceeded the credit.
@@ -86,7 +91,7 @@ mod tests {
             let is_short = |_: &usize| {
                 let sent = bytes.min(self.credit_bytes);
                 self.tick += ticks_apart;
-                self.window.note_taken(self.tick, sent);
+                self.window.note_taken(self.tick, sent, usize::MAX);
                 self.credit_bytes += self.window.take_credit().unwrap_or(0) as usize;
                 self.credit_bytes -= sent;
                 assert!((1..=MAX_WINDOW_BYTES).contains(&self.credit_bytes));

@@ -18,6 +18,7 @@ impl Session {
     pub fn read(&mut self, spec: ReadSpec) -> ReadKey {
         let (key, merge) = (ReadKey(self.next_key()), Merge::new(spec));
         self.ready.extend(merge.inlets.keys().map(|&shard| Work::Read(key, shard)));
+        self.read_turns.inlets += merge.inlets.len();
         self.reads.insert(key, merge);
         self.review(key);
         key
@@ -29,18 +30,19 @@ impl Session {
     /// An error, or a batch that has `ended`, closes the read. A closed read has nothing.
     pub fn take(&mut self, read: ReadKey) -> Result<Option<Batch>, ReadError> {
         let Some(merge) = self.reads.get_mut(&read) else { return Ok(None) };
-        let taken = merge.take(self.ticks);
-        if let Ok(Some(batch)) = &taken {
-            self.seen = batch.slices.iter().fold(self.seen, |seen, it| seen.max(it.mark.stamp));
+        let taken = merge.take(self.ticks, self.read_turns.window_limit());
+        let mut bytes = 0;
+        for slice in taken.iter().flatten().flat_map(|batch| &batch.slices) {
+            (self.seen, bytes) = (self.seen.max(slice.mark.stamp), bytes + slice.weight());
         }
+        self.read_turns.note_take(&mut merge.holding, self.ticks, bytes);
         if matches!(taken, Err(_) | Ok(Some(Batch { ended: true, .. }))) {
             self.close_read(read);
             return taken;
         }
-        for (node, id, bytes) in merge.credits() {
-            self.router.send(node, Request::Credit(id, bytes));
-        }
-        if merge.failure.is_some() {
+        let has_failed = merge.failure.is_some();
+        self.give_credit(read);
+        if has_failed {
             self.review(read);
         }
         taken
@@ -60,6 +62,7 @@ impl Session {
     /// Ends a read.
     pub fn close_read(&mut self, read: ReadKey) {
         let Some(merge) = self.reads.remove(&read) else { return };
+        self.read_turns.note_closed(&merge);
         for (node, id) in merge.inlets.values().filter_map(|inlet| inlet.subscription) {
             self.finish(id);
             self.router.send(node, Request::Unsubscribe(id));
@@ -73,7 +76,9 @@ impl Session {
         }
         let Some(node) = self.node_to_read(read, shard, 0) else { return self.retry(work, false) };
         let merge = self.reads.get_mut(&read).expect("found above");
-        let Some(subscription) = merge.resume(shard) else { return };
+        let Some(subscription) = merge.resume(shard, self.read_turns.window_limit()) else {
+            return;
+        };
         let debt = match (subscription.leader_only, merge.spec.through) {
             (false, Some(_)) => Expectation::Answer,
             (leader_only, _) => Expectation::Feed(leader_only.then_some(shard)),
@@ -119,7 +124,15 @@ impl Session {
         if merge.spec.source != Source::Leader {
             self.router.expect_news(node);
         }
+        let bytes = slices.iter().map(Slice::weight).sum();
+        if !self.read_turns.has_room(merge, shard, bytes) {
+            return self.refuse_delivery(read, shard, bytes);
+        }
         let guests = merge.accept(shard, delivery, slices);
+        if merge.failure.is_none() {
+            self.read_turns.note_queued(merge, shard, self.ticks, bytes);
+        }
+        self.read_turns.inlets += guests.len();
         self.ready.extend(guests.into_iter().map(|guest| Work::Read(read, guest)));
         self.review(read);
     }

@@ -263,6 +263,10 @@ impl Router {
         self.links.get_mut(&node).into_iter().for_each(NodeKeepalive::expect_news);
     }
 
+    pub fn has_transmits(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
         self.outbox.pop_front()
     }

@@ -12,6 +12,7 @@ use super::congestion::Congestion;
 use super::hedges::Hedges;
 use super::merge::Merge;
 use super::pipeline::Pipeline;
+use super::read_turns::ReadTurns;
 use super::router::Router;
 use super::writes::Joins;
 use super::{CallId, Event, ReadKey, Source, Transmit, WriterKey};
@@ -37,6 +38,7 @@ pub struct Session {
     pub(super) calls: BTreeMap<CallId, Call>,
     pub(super) writers: FxHashMap<WriterKey, Pipeline>,
     pub(super) reads: FxHashMap<ReadKey, Merge>,
+    pub(super) read_turns: ReadTurns,
     pub(super) joins: Joins,
     /// Requests and subscriptions that some node has yet to finish.
     pub(super) attempts: FxHashMap<RequestId, (NodeId, Work)>,
@@ -73,6 +75,7 @@ impl Session {
             calls: BTreeMap::new(),
             writers: FxHashMap::default(),
             reads: FxHashMap::default(),
+            read_turns: ReadTurns::default(),
             joins: Joins::default(),
             attempts: FxHashMap::default(),
             ready: Vec::new(),
@@ -138,6 +141,13 @@ impl Session {
         self.topology().nodes.contains_key(&node) && !self.router.is_usable(node)
     }
 
+    /// Asks for a newer topology, if this one lacks a node that another has named.
+    pub fn hear_of(&mut self, node: NodeId) {
+        if !self.topology().nodes.contains_key(&node) && self.is_refresh_allowed() {
+            self.refresh_topology();
+        }
+    }
+
     /// How many connections have broken. Failing again to reach a node does not count.
     ///
     /// Nodes restart when they are restored from a backup. So while this stays the same, those that
@@ -173,11 +183,15 @@ impl Session {
         let due = self.parked.next_due().into_iter().chain(self.hedges.next_due());
         due.map(|due| due.saturating_sub(self.ticks).max(1) as u32)
             .chain(self.router.stride())
+            .chain(self.read_turns.has_line().then_some(1))
             .min()
     }
 
     /// The next thing to do on the network. Appends made since the last call travel together.
     pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        if !self.router.has_transmits() {
+            self.take_turns();
+        }
         for work in std::mem::take(&mut self.ready) {
             match work {
                 Work::Call(call) => self.send_call(call),
@@ -285,14 +299,22 @@ impl Session {
         }
         self.tick_hedges();
         let due = self.parked.take_due(self.ticks);
-        if !due.is_empty() && self.ticks >= self.refreshed_tick + REFRESH_TICKS {
-            self.refreshed_tick = self.ticks;
-            if let Some(node) = self.router.informant(self.rng.random()) {
-                self.attempt(node, Work::Refresh, |id| Request::Inquire(id, NodeQuery::Topology));
-            }
+        if !due.is_empty() && self.is_refresh_allowed() {
+            self.refresh_topology();
             self.wants_search |= self.parked.longest_trouble(self.ticks) >= SEARCH_TICKS;
         }
         self.ready.extend(due);
+    }
+
+    fn is_refresh_allowed(&self) -> bool {
+        self.ticks >= self.refreshed_tick + REFRESH_TICKS
+    }
+
+    fn refresh_topology(&mut self) {
+        self.refreshed_tick = self.ticks;
+        if let Some(node) = self.router.informant(self.rng.random()) {
+            self.attempt(node, Work::Refresh, |id| Request::Inquire(id, NodeQuery::Topology));
+        }
     }
 
     pub(super) fn next_key(&mut self) -> u64 {
@@ -343,5 +365,26 @@ impl Session {
             Work::Read(_, shard) => Some(shard),
             Work::Inquiry(_) | Work::Refresh => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_that_hears_of_an_unknown_node_asks_for_the_topology() {
+        let mut topology = Topology::default();
+        topology.nodes.insert(NodeId(1), String::new());
+        let mut session = Session::new(topology, 0);
+        (0..REFRESH_TICKS).for_each(|_| session.handle_tick());
+        let inquiries = [1, 2, 2].map(|node| {
+            session.hear_of(NodeId(node));
+            let is_inquiry = |it: &Transmit| {
+                matches!(it, Transmit::Send(_, Request::Inquire(_, NodeQuery::Topology)))
+            };
+            std::iter::from_fn(|| session.poll_transmit()).filter(is_inquiry).count()
+        });
+        assert_eq!(inquiries, [0, 1, 0]);
     }
 }

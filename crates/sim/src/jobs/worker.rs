@@ -22,6 +22,9 @@ use crate::{Program, World};
 /// never outrank a later assignment.
 pub(super) const CLAIM_STEP: u64 = 1 << 20;
 
+/// What a worker that is short of memory allows its reads.
+const UNREAD_BYTES: [usize; 3] = [usize::MAX, 20_000, 2_000];
+
 /// Runs tasks of the simulated job.
 pub struct WorkerProcess {
     session: Session,
@@ -49,7 +52,7 @@ impl WorkerProcess {
     pub(super) fn new(topology: Topology, seed: u64, cache_fault_chance: Option<f64>) -> Self {
         let memory =
             cache_fault_chance.map_or_else(Memory::unlimited, |it| cramped_memory(seed, it));
-        let (session, worker) = (
+        let (mut session, worker) = (
             Session::new(topology, seed),
             Threads::new(move || {
                 Worker::new(
@@ -59,6 +62,9 @@ impl WorkerProcess {
                 .with_memory(memory.clone())
             }),
         );
+        if cache_fault_chance.is_some() {
+            session.limit_unread_bytes(UNREAD_BYTES[(seed % 3) as usize]);
+        }
         Self {
             session,
             worker,

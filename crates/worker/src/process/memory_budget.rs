@@ -14,6 +14,8 @@ use tagline_state::Budget;
 const PERIOD: Duration = Duration::from_millis(50);
 /// The process is held to this share of its budget. The rest is for bursts, such as a takeover.
 const AIM_PERCENT: u64 = 80;
+/// What all reads of the log may hold, standbys' too, is one such part of the budget.
+const UNREAD_PARTS: u64 = 16;
 /// Standbys of its tasks' size would double what cannot leave memory. So it asks for none once that takes the second of
 /// these shares of its budget, until it is back under the first.
 const STANDBY_PERCENTS: [u64; 2] = [30, 40];
@@ -44,6 +46,7 @@ fn process_bytes() -> Option<u64> {
 pub(crate) struct ProcessBudget {
     pub budget: Arc<Budget>,
     limit_bytes: u64,
+    threads: u64,
     /// What the process took before it had any task.
     idle_bytes: u64,
     process_bytes: AtomicU64,
@@ -62,13 +65,14 @@ pub(crate) struct ThreadBudget {
 }
 
 impl ProcessBudget {
-    pub fn new(limit_bytes: u64) -> Arc<Self> {
+    pub fn new(limit_bytes: u64, threads: usize) -> Arc<Self> {
         let (budget, idle_bytes) = (Budget::new(usize::MAX), process_bytes().unwrap_or_default());
         let (process_bytes, estimated_bytes) = (idle_bytes.into(), AtomicU64::default());
         let (pinned_bytes, is_crowded) = Default::default();
         Arc::new(Self {
             budget,
             limit_bytes,
+            threads: threads as u64,
             idle_bytes,
             process_bytes,
             estimated_bytes,
@@ -103,6 +107,11 @@ impl ProcessBudget {
 impl ThreadBudget {
     pub fn new(gauge: Arc<ProcessBudget>) -> Self {
         Self { gauge, estimated_bytes: 0, pinned_bytes: 0 }
+    }
+
+    /// What this thread's reads may hold that its tasks have not finished with.
+    pub fn unread_bytes(&self) -> usize {
+        (self.gauge.limit_bytes / UNREAD_PARTS / self.gauge.threads) as usize
     }
 
     /// Notes the sum of the estimates of this thread's tasks, and how much of that its running ones have pinned.
@@ -143,7 +152,7 @@ mod tests {
 
     #[test]
     fn a_worker_whose_indexes_fill_half_of_its_aim_asks_for_no_standbys_until_they_have_shrunk() {
-        let process = ProcessBudget::new(1000);
+        let process = ProcessBudget::new(1000, 2);
         let [mut one, mut other] = [(); 2].map(|()| ThreadBudget::new(process.clone()));
         other.note_estimates(700, 200);
         let has_room = [150, 250, 150, 50, 150].map(|pinned_bytes| {

@@ -120,6 +120,7 @@ impl WorkerArgs {
         let (reports, all_reports) = mpsc::channel(REPORTS);
         let gauge = ProcessBudget::new(
             self.memory.map_or_else(|| machine_memory_bytes() / 4 * 3, |it| it.0),
+            threads,
         );
         let connectors = ConnectorThreads::new(
             self.connectors,
@@ -188,6 +189,7 @@ async fn drive(
             Err(_) => tokio::time::sleep(RECONNECT_PAUSE).await,
         }
     };
+    session.limit_unread_bytes(account.unread_bytes());
     let start = WorkerSession::epoch();
     let mut alarm = pin!(sleep_until(start));
     while let Ok(has_changed) = duties.has_changed() {
