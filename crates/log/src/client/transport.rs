@@ -72,6 +72,7 @@ struct NodeConnection {
     serial: u64,
     /// The subscriptions that it carries, if its route is [`Route::Bulk`].
     replays: FxHashSet<RequestId>,
+    is_answered: bool,
     unused_ticks: u32,
     /// For how long its replays have heard nothing.
     silent_ticks: u32,
@@ -201,6 +202,7 @@ impl Transport {
             self.hang_up(node);
             return session.handle_disconnect(node);
         };
+        line.is_answered = true;
         let was_pinged = std::mem::take(&mut line.silent_ticks) >= line.ping_ticks;
         let is_quiet = was_pinged && matches!(responses[..], [Response::Pong]);
         line.ping_ticks =
@@ -250,7 +252,13 @@ impl Transport {
         self.rediscovery.iter_mut().for_each(|it| it.poll(session));
         while let Some(transmit) = session.poll_transmit() {
             match transmit {
-                Transmit::HangUp(node) => self.hang_up(node),
+                Transmit::HangUp(node) => {
+                    let line = self.lines.get(&(node, Route::Live));
+                    if session.is_suspect(node) && line.is_some_and(|it| it.is_answered) {
+                        self.dialler.note_stall(node);
+                    }
+                    self.hang_up(node)
+                }
                 Transmit::Send(node, request) => self.send(node, request, session.topology()),
             }
         }
@@ -297,8 +305,15 @@ impl Transport {
             None => Link::Socket(self.dial(origin, topology)),
         };
         let (replays, ping_ticks) = (FxHashSet::default(), PING_TICKS);
-        let line =
-            NodeConnection { link, serial, replays, unused_ticks: 0, silent_ticks: 0, ping_ticks };
+        let line = NodeConnection {
+            link,
+            serial,
+            replays,
+            is_answered: false,
+            unused_ticks: 0,
+            silent_ticks: 0,
+            ping_ticks,
+        };
         self.lines.insert((node, route), line);
     }
 

@@ -9,6 +9,7 @@ mod encoder;
 pub mod frame;
 mod handoff;
 pub mod in_place;
+mod link_test;
 pub mod local;
 pub mod node_info;
 mod receive_budget;

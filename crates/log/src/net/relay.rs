@@ -8,6 +8,8 @@
 //! greeted in earnest by just one way. And a node that has only now started or woken answers the probe
 //! too, so the direct call gets a last chance first.
 //!
+//! If a client's connections keep falling silent after their greetings, each way must also [carry large packets](super::link_test).
+//!
 //! A relayed connection ends once the target answers directly again. Its owner then calls afresh.
 
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::{FramedConnection, GREETING_TIME, Hello, HelloReply, Purpose};
+use super::link_test::carry_large_packets;
 use super::relay_choice::{RELAY_STAGGER, RelayChoice};
 use super::socket::tune;
 use super::traffic::Relaying;
@@ -60,6 +63,8 @@ pub struct Call {
     relays: Vec<(NodeId, String)>,
     /// A first refusal usually means that the node has died, which the caller must learn at once.
     was_missed: bool,
+    /// Whether a way counts only once it has carried large packets.
+    is_doubted: bool,
     head_start: Duration,
     is_answered: bool,
     choice: Arc<Mutex<RelayChoice>>,
@@ -77,6 +82,7 @@ struct Path {
     /// A greeting for the target that has no effect there.
     probe: Hello,
     credentials: Credentials,
+    is_doubted: bool,
 }
 
 impl Dialler {
@@ -92,9 +98,15 @@ impl Dialler {
             target: (target, address),
             relays: relays.into_iter().map(|node| (node, topology.nodes[&node].clone())).collect(),
             was_missed: choice.is_missed(target),
+            is_doubted: choice.is_doubted(target),
             is_answered: false,
             choice: Arc::clone(&self.choice),
         })
+    }
+
+    /// Notes that a client's connection to `node` was answered, and then fell silent.
+    pub(crate) fn note_stall(&self, node: NodeId) {
+        self.choice.lock().note_stall(node);
     }
 }
 
@@ -128,8 +140,7 @@ impl Call {
             has_reached.store(true, Relaxed);
             on_reach();
         };
-        let mut direct =
-            Box::pin(FramedConnection::dial_with(self.address(), hello, credentials, on_reach));
+        let mut direct = Box::pin(self.dial_directly(hello, credentials, on_reach));
         let (path, probe_time, has_failed) =
             match self.race(&mut direct, &has_reached, hello, credentials).await {
                 Winner::Direct(outcome) => return outcome,
@@ -139,7 +150,7 @@ impl Call {
             };
         let last_chance = async {
             match has_failed {
-                true => FramedConnection::dial(self.address(), hello, credentials).await,
+                true => self.dial_directly(hello, credentials, || {}).await,
                 false => direct.await,
             }
         };
@@ -151,6 +162,22 @@ impl Call {
         path.dial(hello)
             .await
             .ok_or(ConnectError::Unreachable(self.address().into(), WireError::Stalled))
+    }
+
+    async fn dial_directly(
+        &self,
+        hello: &Hello,
+        credentials: &Credentials,
+        on_reach: impl FnOnce(),
+    ) -> Result<Greeted, ConnectError> {
+        let mut greeted =
+            FramedConnection::dial_with(self.address(), hello, credentials, on_reach).await?;
+        if self.is_doubted {
+            let unreachable = |error| ConnectError::Unreachable(self.address().into(), error);
+            carry_large_packets(&mut greeted.0).await.map_err(unreachable)?;
+            self.choice.lock().note_sound(self.target.0);
+        }
+        Ok(greeted)
     }
 
     async fn race(
@@ -188,7 +215,8 @@ impl Call {
                     } else if let Some(relay) = untried.next().cloned() {
                         let (target, credentials) = (self.target.clone(), credentials.clone());
                         let probe = Hello { to: hello.to.clone(), ..Hello::default() };
-                        attempts.spawn(Path { relay, target, probe, credentials }.probe());
+                        let is_doubted = self.is_doubted;
+                        attempts.spawn(Path { relay, target, probe, credentials, is_doubted }.probe());
                         next_at = Instant::now() + RELAY_STAGGER;
                     }
                 }
@@ -211,7 +239,10 @@ impl Path {
     /// Itself and how long the target took to answer through it, if it did.
     async fn probe(self) -> Option<(Self, Duration)> {
         let began = Instant::now();
-        self.dial(&self.probe).await?;
+        let (mut connection, _) = self.dial(&self.probe).await?;
+        if self.is_doubted {
+            carry_large_packets(&mut connection).await.ok()?;
+        }
         Some((self, began.elapsed()))
     }
 
@@ -220,7 +251,8 @@ impl Path {
         let (cluster, _) = hello.to.clone()?;
         let tunnel = open_tunnel(cluster, &self.relay, self.target.clone(), credentials).await?;
         let (near, mut far) = tokio::io::duplex(BUFFER_BYTES);
-        let mended = direct_answer(address, self.probe.clone(), credentials.clone());
+        let mended =
+            direct_answer(address, self.probe.clone(), credentials.clone(), self.is_doubted);
         tokio::spawn(async move {
             let mut tunnel = tunnel.into_stream();
             tokio::select! {
@@ -248,11 +280,15 @@ pub(super) async fn open_tunnel(
 }
 
 /// Ends when the node at `address` answers so soon that a new call would need no relay.
-async fn direct_answer(address: String, hello: Hello, credentials: Credentials) {
+async fn direct_answer(address: String, hello: Hello, credentials: Credentials, is_doubted: bool) {
     loop {
         sleep(PROBE_PERIOD).await;
-        let call = FramedConnection::dial(&address, &hello, &credentials);
-        if let Ok(Ok(_)) = timeout(BUSY_HEAD_START, call).await {
+        let call = async {
+            let greeted = FramedConnection::dial(&address, &hello, &credentials).await;
+            let Ok((mut connection, _)) = greeted else { return false };
+            !is_doubted || carry_large_packets(&mut connection).await.is_ok()
+        };
+        if timeout(BUSY_HEAD_START, call).await == Ok(true) {
             return;
         }
     }

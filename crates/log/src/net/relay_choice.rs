@@ -15,12 +15,16 @@ pub const RELAY_STAGGER: Duration = Duration::from_millis(50);
 const RELAYS_AT_ONCE: usize = 3;
 /// The pause between two tries for one node is this, times the number of nodes that are missed.
 const PAUSE_PER_MISSED_NODE: Duration = Duration::from_millis(250);
+/// After so many connections have been greeted and have then fallen silent, a greeting is no proof of a link.
+const DOUBTFUL_STALLS: u32 = 2;
 
 /// What one caller knows of the nodes that it could not reach.
 #[derive(Debug, Default)]
 pub struct RelayChoice {
     /// The nodes whose last call failed, each with when it was last tried through relays since.
     missed: BTreeMap<NodeId, Option<Duration>>,
+    /// How many connections to each node have fallen silent, since its link was last shown to carry large packets.
+    stalls: BTreeMap<NodeId, u32>,
 }
 
 impl RelayChoice {
@@ -35,6 +39,7 @@ impl RelayChoice {
         draw: u32,
     ) -> Vec<NodeId> {
         self.missed.retain(|node, _| topology.nodes.contains_key(node));
+        self.stalls.retain(|node, _| topology.nodes.contains_key(node));
         let pause = PAUSE_PER_MISSED_NODE * self.missed.len() as u32;
         match self.missed.get_mut(&target) {
             Some(Some(tried_at)) if now < *tried_at + pause => return Vec::new(),
@@ -51,6 +56,21 @@ impl RelayChoice {
     /// Whether the last call to `node` failed.
     pub fn is_missed(&self, node: NodeId) -> bool {
         self.missed.contains_key(&node)
+    }
+
+    /// Notes that a connection to `node` was answered, and then fell silent.
+    pub fn note_stall(&mut self, node: NodeId) {
+        *self.stalls.entry(node).or_default() += 1;
+    }
+
+    /// Whether the link to `node` may carry only small packets.
+    pub fn is_doubted(&self, node: NodeId) -> bool {
+        self.stalls.get(&node).is_some_and(|&it| it >= DOUBTFUL_STALLS)
+    }
+
+    /// Notes that it has just carried large ones.
+    pub fn note_sound(&mut self, node: NodeId) {
+        self.stalls.remove(&node);
     }
 
     /// Notes whether a call to `node` was answered, directly or not.
