@@ -48,6 +48,14 @@ pub struct Reading {
     pub bound_ms: u64,
 }
 
+impl Reading {
+    /// Whether the job has had no input for so long that its rounds are further apart.
+    pub fn is_idle(self) -> bool {
+        self.bound_ms.saturating_sub(self.passed_ms)
+            >= ROUNDS_TO_COUNT * max_step_ms(IDLE_AFTER_ROUNDS)
+    }
+}
+
 /// Names a command of the ticker's, for its answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Call {

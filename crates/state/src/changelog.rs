@@ -458,16 +458,21 @@ impl Changelog {
 
     /// The next thing that a store wants read.
     pub fn poll_fetch(&self) -> Option<Fetch> {
-        let of = |&store: &usize| {
+        let of = |store: usize, is_for_question: bool| {
             let mut arena = self.arena(store);
             let (span, ancestor) = arena.poll_fetch().map(|span| (span, None)).or_else(|| {
-                let (tag, stamp) = arena.poll_page_fetch()?;
+                let (tag, stamp) = if is_for_question {
+                    arena.poll_search_fetch()
+                } else {
+                    arena.poll_page_fetch()
+                }?;
                 Some((Span { from: stamp, through: stamp }, Some(tag)))
             })?;
             let (logged_as, is_page) = (self.logged_number(store), ancestor.is_some());
             Some(Fetch { store, span, logged_as, ancestor, is_page })
         };
-        self.arenas.iter().find_map(of)
+        let for_questions = || self.arenas.iter().find_map(|&it| of(it, true));
+        self.arenas.iter().find_map(|&it| of(it, false)).or_else(for_questions)
     }
 
     /// Hands a store the commits that it asked for. Says whether they had all that it needs.

@@ -42,6 +42,7 @@ mod table;
 mod time_queue;
 mod undo;
 mod untyped_table;
+mod wide_values;
 
 pub use encoding::{Data, Key, Time};
 pub use id::Id;
@@ -84,6 +85,7 @@ pub use store_copy::{CopySource, KeyFilter, StoreCopy};
 pub use table::{Hint, Table, Warmer};
 pub use time_queue::TimeQueue;
 pub use untyped_table::UntypedTable;
+pub use wide_values::take_wide_bytes;
 
 /// A store, as both its operator and the task's changelog hold it.
 pub type SharedStore = Rc<RefCell<dyn Store>>;

@@ -21,6 +21,7 @@ use crate::encoding::{Data, DecodeError, put, put_bytes, take};
 use crate::schema::codec::{Codec, Form};
 use crate::store_copy::CopySource;
 use crate::undo::UndoLog;
+use crate::wide_values::WIDE_BYTES;
 
 const CHANGE: u64 = 0;
 const WHOLE: u64 = 1;
@@ -231,6 +232,12 @@ impl<V> Slots<V> {
         self.occupy(slot, (hash, key), value);
         self.pending_bytes += key.len() + size_of::<V>();
         slot
+    }
+
+    /// Notes the length of a value that is about to be inserted. Only a wide one's is far from the guess.
+    #[inline]
+    pub fn expect_to_log(&mut self, bytes: usize) {
+        self.pending_bytes += if bytes >= WIDE_BYTES { bytes } else { 0 };
     }
 
     #[inline(always)]

@@ -12,6 +12,7 @@ use super::Store;
 use super::block_store::{BlockStore, Entry};
 use super::slots::Slots;
 use crate::encoding::Data;
+use crate::wide_values::WIDE_BYTES;
 
 /// A table that is seldom read keeps one such part of the usual bytes of decoded values.
 const SELDOM_READ_SHARE: u64 = 64;
@@ -24,7 +25,7 @@ pub type Evictor = Box<dyn FnMut(Evict) -> bool>;
 pub enum Evict {
     /// All that is over the limit.
     Surplus,
-    /// As many entries as it has gained since the last time.
+    /// As many entries, and as many bytes, as it has gained since the last time.
     Growth,
 }
 
@@ -32,16 +33,18 @@ pub(super) fn evictor<V: Data>(
     slots: Rc<RefCell<Slots<V>>>,
     arena: Rc<RefCell<BlockStore>>,
 ) -> Evictor {
-    let (mut value, mut kept) = (Vec::new(), usize::MAX);
+    let (mut value, mut kept) = (Vec::new(), (usize::MAX, u64::MAX));
     Box::new(move |evict| {
         let (mut slots, mut arena) = (slots.borrow_mut(), arena.borrow_mut());
         let share = if arena.is_seldom_read { SELDOM_READ_SHARE } else { 1 };
         if slots.live_bytes() <= arena.sizes().decoded_bytes / share {
-            kept = usize::MAX;
+            kept = (usize::MAX, u64::MAX);
             return false;
         }
-        kept = kept.min(slots.len());
-        if evict == Evict::Growth && slots.len() == kept {
+        kept = (kept.0.min(slots.len()), kept.1.min(slots.live_bytes()));
+        // Wide values may have come in place of narrow ones.
+        let has_widened = slots.live_bytes() > kept.1 + WIDE_BYTES as u64;
+        if evict == Evict::Growth && slots.len() == kept.0 && !has_widened {
             return false;
         }
         let Some(slot) = slots.oldest_slot() else { return false };

@@ -230,28 +230,36 @@ impl<K: Data, V: Data> Table<K, V> {
     /// The overflow's value for the key that was looked for last.
     #[inline]
     fn read_overflow(&self) -> Option<V> {
+        self.read_sized().map(|(value, _)| value)
+    }
+
+    /// The same, with the length of its encoding.
+    #[inline]
+    fn read_sized(&self) -> Option<(V, usize)> {
         let mut arena = self.overflow.as_ref()?.borrow_mut();
         if arena.is_empty() {
             return None;
         }
         let codec = arena.codec.clone();
-        arena.get(&self.key).map(|entry| codec.recall(entry.form, entry.value))
+        arena.get(&self.key).map(|it| (codec.recall(it.form, it.value), it.value.len()))
     }
 
     /// Takes that value out of the overflow.
     #[inline]
-    fn take_overflow(&self) -> Option<V> {
-        let value = self.read_overflow()?;
+    fn take_overflow(&self) -> Option<(V, usize)> {
+        let (value, bytes) = self.read_sized()?;
         self.slots.borrow_mut().note_removal_from_overflow(&self.key, &value);
         self.overflow.as_ref()?.borrow_mut().write(Entry::removal(&self.key));
-        Some(value)
+        Some((value, bytes))
     }
 
     /// The key's slot. If it was in the overflow, it is moved to one.
     fn find(&mut self, key: &(impl Lookup<K> + ?Sized)) -> Option<u32> {
         self.find_decoded(key).or_else(|| {
-            let value = self.take_overflow()?;
-            Some(self.slots.borrow_mut().insert(&self.key, value))
+            let (value, bytes) = self.take_overflow()?;
+            let mut slots = self.slots.borrow_mut();
+            slots.expect_to_log(bytes);
+            Some(slots.insert(&self.key, value))
         })
     }
 
@@ -328,7 +336,7 @@ impl<K: Data, V: Data> Table<K, V> {
     where
         Q: Lookup<K> + ?Sized,
     {
-        self.remove_decoded(key).or_else(|| self.take_overflow())
+        self.remove_decoded(key).or_else(|| Some(self.take_overflow()?.0))
     }
 
     /// The same, unless the key is in the overflow.

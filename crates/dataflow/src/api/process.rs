@@ -709,8 +709,9 @@ impl<P: Process> Running<P> {
                 }
             }
             step.may_have_due |= running.signals.may_be_due.take();
-            return;
+            return step.count_wide_values();
         }
+        step.count_wide_values();
         let this = this.clone();
         step.defer(Action::Call(Box::new(move |step| Self::push(&this, step, key, event))));
     }
@@ -894,6 +895,7 @@ impl<P: Process> Running<P> {
         });
         step.has_repeating_timers |= count() > before;
         self.signals.firing.set(None);
+        step.count_wide_values();
     }
 
     /// The time of the first timer that is due, and which of the timers have it.

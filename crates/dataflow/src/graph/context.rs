@@ -69,6 +69,8 @@ pub struct OperatorContext {
     pub row_stamp: Time,
     /// Nothing that the task has read comes after this [position](OperatorContext::position).
     pub read_to: Time,
+    /// The place at which its changelog ended when this turn began.
+    pub(crate) changelog_end: u64,
     /// The task's age clock, as of whatever is being pushed.
     pub age: Age,
     /// The worker's monotonic time. It may affect only when things happen.
@@ -124,6 +126,12 @@ impl OperatorContext {
     /// record or was forwarded, a place that is not before any record that it was made of.
     pub fn position(&self) -> Time {
         self.origin.map(|origin| origin.position).filter(|&it| it > 0).unwrap_or(self.read_to)
+    }
+
+    /// Counts the wide values that stores have just given towards the next marker, so that a few of them end the turn.
+    #[inline]
+    pub(crate) fn count_wide_values(&mut self) {
+        self.outbox.state_bytes += tagline_state::take_wide_bytes();
     }
 
     /// Takes fuel for one piece of work. If the turn is over, asks for another instead.

@@ -20,8 +20,8 @@ use crate::task::lanes::Lanes;
 use crate::task::marker::Markers;
 use tagline_state::Changelog;
 
-/// A task that has gone idle repeats its trims of watermarks after 2, 4, ... and this many sweeps.
-const LAST_REPEAT_SWEEPS: u32 = 32;
+/// A task that has gone idle repeats its trims of watermarks after so many sweeps. Each repeat wakes a shard.
+const REPEAT_SWEEPS: [u32; 3] = [2, 4, 32];
 /// Until a task has run for this long, it does not rely on sweeps to tell it the time.
 const YOUTH: Duration = Duration::from_secs(1);
 /// How long the old task of a rescale puts off trims of its changelog. A new task starts its copy again if one
@@ -95,9 +95,7 @@ impl HoldTracker {
     /// What to give out in a sweep that has no new pins.
     fn repeat(&mut self) -> Option<HoldsAndTrims> {
         self.idle_sweeps = self.idle_sweeps.saturating_add(1);
-        let is_due = (2..=LAST_REPEAT_SWEEPS).contains(&self.idle_sweeps)
-            && self.idle_sweeps.is_power_of_two()
-            && self.prepared.is_none();
+        let is_due = REPEAT_SWEEPS.contains(&self.idle_sweeps) && self.prepared.is_none();
         (is_due && !self.repeats.is_empty()).then(|| {
             let mut pins = HoldsAndTrims::default();
             self.repeats.values().for_each(|repeat| pins.add(repeat));
@@ -250,7 +248,9 @@ impl Task {
                         let holds = holders.map(|it| (shard, it, tag, Stamp::ZERO)).collect();
                         let trim = HoldsAndTrims { holds, trims: vec![(shard, tag, stamp)] };
                         pins.add(&trim);
-                        self.hold_tracker.repeats.insert((tag, shard), trim);
+                        if readers > 1 {
+                            self.hold_tracker.repeats.insert((tag, shard), trim);
+                        }
                     }
                 }
             }

@@ -82,7 +82,7 @@ impl Task {
         self.changelog.poll_fetch().map(|it| if it.is_page { it } else { self.handover.route(it) })
     }
 
-    /// Whether it has asked for anything that it has not been given.
+    /// Whether it has asked for anything that it has not been given, apart from the pages for a question.
     pub fn is_fetching(&self) -> bool {
         self.changelog.arenas().any(|arena| arena.is_fetching())
     }

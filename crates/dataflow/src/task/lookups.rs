@@ -3,10 +3,9 @@
 //! A task's memory is ahead of its commits. A table is read through its undo log, which shows it as of the last saved
 //! commit. A process's answer is made from memory, and then kept until all that it could have seen is saved.
 //! Neither is made before the task has saved the marker that the question names, which a replaced instance never does.
-//! No event waits for a question, even while state is fetched for that.
+//! No event waits for a question, but one that must fetch state itself also waits for the blocks that are on their way.
 
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
@@ -26,7 +25,8 @@ use crate::task::commit::CommitPolicy;
 use crate::task::lanes::Lanes;
 use crate::task::marker::Markers;
 use crate::task::plan::TaskPlan;
-use tagline_state::{Changelog, CommittedTable, Unavailable};
+use crate::task::questions::Search;
+use tagline_state::{Changelog, CommittedTable};
 
 /// A table that nobody has asked about for this long stops keeping its undo log.
 const IDLE_TIME: Duration = Duration::from_secs(60);
@@ -50,6 +50,7 @@ struct AskedTable {
 pub struct OpenQuestion {
     question: TaskQuestion,
     deadline: Duration,
+    search: Search,
     /// A process's answer, after the place up to which commits must be saved first.
     unsaved: Option<(u64, Option<String>)>,
 }
@@ -57,7 +58,7 @@ pub struct OpenQuestion {
 impl OpenQuestion {
     /// One that has just come.
     pub fn new(now: Duration, question: TaskQuestion) -> Self {
-        Self { question, deadline: now + LOOKUP_TIMEOUT, unsaved: None }
+        Self { question, deadline: now + LOOKUP_TIMEOUT, search: Search::default(), unsaved: None }
     }
 
     /// Sees to it that no later instance of its task goes on with it.
@@ -113,17 +114,6 @@ fn commit_promptly(
         commit_policy.hurry(now);
     }
     markers.end() + u64::from(has_changes)
-}
-
-/// An answer changes nothing, so one that reads state which it has not announced is made again once that is here.
-fn answer_or_fetch(answerer: &Answerer, key: &str, changelog: &Changelog) -> Poll<Option<String>> {
-    catch_unwind(AssertUnwindSafe(|| (answerer.answer)(key))).unwrap_or_else(|panic| {
-        if panic.downcast_ref() != Some(&Unavailable::NotFetched) {
-            resume_unwind(panic);
-        }
-        changelog.arenas().for_each(|mut arena| arena.fetch_missed());
-        Poll::Pending
-    })
 }
 
 /// The process that has a key, or what to say if it is not in this task.
@@ -203,6 +193,9 @@ impl Task {
             && self.hold_tracker.is_confirmed(&self.markers))
         {
             return Poll::Pending;
+        } else if self.step.is_deferring() && self.is_fetching() && open.unsaved.is_none() {
+            // Those events go on once nothing is being fetched, which questions must not put off again and again.
+            return Poll::Pending;
         }
         let TaskQuestion { subject, key, .. } = &open.question;
         let name = match subject {
@@ -215,7 +208,9 @@ impl Task {
                 Ok(answerer) => answerer,
                 Err(answer) => return Poll::Ready(answer),
             };
-            let json = std::task::ready!(answer_or_fetch(answerer, &key, &self.changelog));
+            let search = (&mut open.search, open.deadline - now);
+            let json =
+                std::task::ready!(self.searcher.answer(search, (answerer, &key), &self.changelog));
             open.unsaved = Some((
                 commit_promptly(now, &self.changelog, &self.markers, &mut self.commit_policy),
                 json,

@@ -34,6 +34,7 @@ mod offset_reader;
 mod operator_chain;
 mod plan;
 mod positions;
+mod questions;
 mod ranks;
 mod returned_rejects;
 mod room;
@@ -83,6 +84,7 @@ use meter::Meter;
 use operator_chain::OperatorChain;
 use plan::TaskPlan;
 use positions::Positions;
+use questions::Searcher;
 use scout::Scout;
 use sorter::Sorter;
 use watermark_catch_up::CatchUp;
@@ -130,6 +132,7 @@ pub struct Task {
     clock_jump_check: ClockJumpCheck,
     meter: Meter,
     asked_tables: AskedTables,
+    searcher: Searcher,
     /// See [`Task::outputs`].
     outputs: u64,
     /// The record at which the last instance failed. What comes before it is committed first.
@@ -266,6 +269,7 @@ impl Task {
                 origin: None,
                 row_stamp: Time::MIN,
                 read_to: 0,
+                changelog_end: 0,
                 age: Age::default(),
                 now: Duration::ZERO,
                 fuel: 0,
@@ -290,6 +294,7 @@ impl Task {
             clock_jump_check: ClockJumpCheck::default(),
             meter: Meter::default(),
             asked_tables: AskedTables::default(),
+            searcher: Searcher::default(),
             outputs: 0,
             suspect: None,
             restored_slices: 0,

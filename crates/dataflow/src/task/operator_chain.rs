@@ -42,6 +42,8 @@ pub(super) struct OperatorChain {
     /// When its operators should next be advanced.
     pub wake: Option<Duration>,
     pub age: Age,
+    /// Whether its job is idle, and no other job waits for its age.
+    pub is_dozing: bool,
     /// The log's time at its settled age. It is not saved, so a new instance does not know it at first.
     pub settled_ms: Option<Time>,
     /// When the last age that this instance has had from a sender was logged.
@@ -111,6 +113,7 @@ impl OperatorChain {
             sender,
             wake: Some(Duration::ZERO),
             age: Age::default(),
+            is_dozing: false,
             settled_ms: None,
             age_heard_ms: None,
             sorters,

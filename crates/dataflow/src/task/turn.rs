@@ -25,6 +25,7 @@ impl Task {
     /// Processes some of what it was offered, then some of what event time has made due.
     pub fn turn(&mut self, now: Duration, unpacker: &mut Unpacker) -> Result<(), TaskError> {
         let last_turn = std::mem::replace(&mut self.step.now, now);
+        self.step.changelog_end = self.markers.end();
         if self.handover.is_under_way() && !self.handover_turn(now)? {
             return Ok(());
         }
@@ -41,6 +42,8 @@ impl Task {
         if takes_input || self.may_wait_long() {
             self.scout(unpacker);
         }
+        // Those that the scout, a question or another task came upon are not this turn's.
+        tagline_state::take_wide_bytes();
         self.start_wave();
         self.run_deferred();
         let is_closing = self.is_finishing_to_close();
@@ -207,7 +210,9 @@ impl Task {
             return Ok((0, true));
         } else if start < mark.offset {
             return Err(TaskError::Lost(tag));
-        } else if is_source && !self.lanes.settle_other_lanes(input.lane(), &mut self.step) {
+        } else if input.has_records() && self.wakes_up()
+            || is_source && !self.lanes.settle_other_lanes(input.lane(), &mut self.step)
+        {
             return Ok((0, false));
         }
         let most = self.step.fuel.max(mark.count as usize / BATCH_TURNS + 1);

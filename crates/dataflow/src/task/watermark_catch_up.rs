@@ -132,6 +132,7 @@ impl Task {
         let elapsed = now.saturating_sub(last_look).min(MAX_GAP);
         self.hold_tracker.pass_time(now);
         self.asked_tables.forget_idle(now);
+        self.searcher.tidy(&self.changelog);
         // While the log does not answer, a partition only seems quiet.
         let end = std::mem::replace(&mut self.catch_up.changelog_end, self.markers.end());
         let may_rise = self.markers.is_saved_to(end) && !self.step.is_deferring();

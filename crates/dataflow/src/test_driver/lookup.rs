@@ -8,7 +8,7 @@ use tagline_log::{Position, Stamp};
 use tagline_metadata::{LookupResult, LookupSubject, TaskAnswer, TaskQuestion};
 
 use super::Rehearsal;
-use super::services::supply;
+use super::services::answer;
 use crate::inspect::{InspectError, TableReplica};
 use crate::lookup::{Search, Step, Target};
 use crate::task::OpenQuestion;
@@ -87,10 +87,10 @@ impl Rehearsal {
         let mut open = OpenQuestion::new(self.now, question);
         loop {
             let task = &mut self.tasks[at].task;
-            if let Poll::Ready(answer) = task.answer(self.now, &mut open) {
-                return answer;
-            } else if task.is_fetching() {
-                supply(&self.log, task).unwrap_or_else(|fault| panic!("{fault}"));
+            if let Poll::Ready(reply) = task.answer(self.now, &mut open) {
+                return reply;
+            } else if let Some(fetch) = task.poll_fetch() {
+                answer(&self.log, task, fetch).unwrap_or_else(|fault| panic!("{fault}"));
             } else if let Some(marker) = task.poll_marker(self.now) {
                 let shard = task.changelog().anchor();
                 let position = Position { stamp: self.append(marker), shard };

@@ -187,6 +187,11 @@ impl Blocks {
         self.memory.budget().recount(before, self.resident_bytes);
     }
 
+    /// How many usual blocks a block of this size counts for. One with a wide value must push out as many.
+    pub fn in_blocks(&self, bytes: usize) -> usize {
+        (bytes / self.memory.sizes().block_bytes).max(1)
+    }
+
     /// Moves up to `most` blocks to the cache, as far as the budget asks for that.
     pub fn spill(&mut self, most: usize) {
         for _ in 0..most {

@@ -12,6 +12,7 @@ use super::BlockStore;
 use super::blocks::{Body, checksum};
 use super::delta::Delta;
 use crate::encoding::{DecodeError, Time};
+use crate::wide_values;
 
 /// A replay that keeps only indexes still keeps the newest of so many parts of the blocks, which most events ask for.
 const KEPT_PARTS: u64 = 16;
@@ -148,6 +149,11 @@ impl BlockStore {
     }
 
     fn fetch_announced(&mut self, number: u64) -> bool {
+        // Only a wide value makes a block much larger than usual.
+        let bytes = self.ring.get(number).map_or(0, |it| it.summary.bytes as usize);
+        if bytes >= self.sizes().block_bytes + wide_values::WIDE_BYTES {
+            wide_values::note(bytes);
+        }
         let is_missed = self.fetch_if_absent(number);
         self.fetches.has_missed |= is_missed;
         !is_missed
@@ -183,7 +189,8 @@ impl BlockStore {
 
     /// Whether any key that was [announced](BlockStore::prefetch) since the last call must be waited for.
     pub fn take_missed(&mut self) -> bool {
-        take(&mut self.fetches.has_missed) && self.is_fetching()
+        take(&mut self.fetches.has_missed)
+            && (self.is_fetching() || self.archive.iter().any(|it| it.is_answer_waiting()))
     }
 
     /// Says whether the block is only in the log, and if so asks for it.
@@ -228,7 +235,7 @@ impl BlockStore {
         self.fetches.unsent.pop_front()
     }
 
-    /// Whether it waits for any stretch of the changelog, or any page of its archive.
+    /// Whether it waits for any stretch of the changelog, or any page of its archive that is not [for an answer](BlockStore::set_answering).
     pub fn is_fetching(&self) -> bool {
         !self.fetches.awaited.is_empty() || self.archive.iter().any(|it| it.is_fetching())
     }
@@ -259,7 +266,7 @@ impl BlockStore {
                     if number < self.cold.end {
                         self.ring.spill_block(number);
                     }
-                    self.ring.spill(2);
+                    self.ring.spill(2 * self.ring.in_blocks(summary.bytes as usize));
                     // Its review may have been put off for want of it.
                     if summary.review < self.clocks.cutoff.expiry {
                         self.reviews.add(summary.review, number, self.ring.live());

@@ -40,6 +40,7 @@ use super::{Grace, Memory, Sizes};
 use crate::cpu::equal_keys;
 use crate::encoding::Time;
 use crate::schema::codec::Codec;
+use crate::wide_values;
 use archive::Archive;
 use blocks::{Block, Blocks, Body, UNLOGGED, checksum};
 use cold::Cold;
@@ -219,7 +220,11 @@ impl BlockStore {
     #[inline]
     pub fn get(&mut self, key: &[u8]) -> Option<Entry<'_>> {
         let lookup = self.look_up(key);
-        self.found(lookup).map(|stored| stored.entry)
+        let stored = self.found(lookup)?;
+        if stored.bytes >= wide_values::WIDE_BYTES {
+            wide_values::note(stored.bytes);
+        }
+        Some(stored.entry)
     }
 
     /// Sets a key. An entry that is gone already only removes the one before it.
@@ -413,10 +418,11 @@ impl BlockStore {
             self.reviews.add(summary.review, number, self.ring.live());
         }
         self.ring.set_body(number, Body::InMemory(bytes.to_vec()));
+        let added = self.ring.in_blocks(bytes.len());
         bytes.clear();
         bytes.shrink_to(2 * self.ring.memory.sizes().block_bytes);
         self.spare = bytes;
-        self.ring.spill(4);
+        self.ring.spill(4 * added);
     }
 
     /// Visits the entries that are neither gone nor written again.

@@ -232,3 +232,38 @@ fn the_pairs_of_one_event_of_an_interval_join_come_in_small_commits() {
     send(&mut job, "left", [(7, 0)]);
     assert_rows_come_in_small_commits(job);
 }
+
+#[test]
+fn small_events_bring_only_a_few_wide_values_into_memory_at_a_time() {
+    const WIDE: u32 = 400;
+    fn define(job: &mut Job) {
+        let lengths = read(job, "events").scan("notes", |note: &mut String, event, out| {
+            let length = if note.is_empty() && event.0 < WIDE { 100_000 } else { 100 };
+            note.push_str(&"x".repeat(length));
+            out.emit(note.len());
+        });
+        lengths.write(Sink::json("out"));
+    }
+    for is_taken_over in [false, true] {
+        let sizes = Sizes { decoded_bytes: 500_000, ..Sizes::USUAL };
+        let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), sizes, 7);
+        let mut job = rehearse(define, 1, 1).with_memory(memory);
+        for key in 0..WIDE {
+            send(&mut job, "events", [(key, 0)]);
+            job.run();
+        }
+        send(&mut job, "events", (WIDE..10_000).map(|key| (key, 0)));
+        job.take_records("out");
+        if is_taken_over {
+            job.crash();
+        }
+        send(&mut job, "events", (0..WIDE).map(|key| (key, 0)));
+        let (mut written, mut most) = (job.changelog_bytes_written(), 0);
+        while job.step() {
+            let before = std::mem::replace(&mut written, job.changelog_bytes_written());
+            most = most.max(written - before).max(job.memory_bytes());
+        }
+        assert_eq!(job.take::<usize>("out"), [100_100; WIDE as usize]);
+        assert!(most < 4 << 20, "{most} bytes; taken over: {is_taken_over}");
+    }
+}

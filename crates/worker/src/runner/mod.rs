@@ -481,6 +481,7 @@ impl Runner {
             State::Running(live, _) => {
                 task.note_format(self.format.max(link.session.topology().format()));
                 task.note_job_outputs(&self.job_outputs);
+                task.note_readers(&self.job_outputs);
                 if self.inheritance.is_under_way() {
                     self.inheritance.turn(now, link, task, self.is_changing_over)?;
                 }

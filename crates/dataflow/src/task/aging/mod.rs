@@ -5,6 +5,7 @@
 //!
 //! A tick alone causes no commit: a successor reads it again.
 
+mod doze;
 mod first_grace;
 mod senders;
 mod ticks;
@@ -27,6 +28,7 @@ use crate::plan::binding::Binding;
 use crate::task::commit::CommitPolicy;
 use crate::task::lanes::Lanes;
 use crate::task::plan::TaskPlan;
+use doze::Doze;
 use first_grace::FirstGrace;
 use senders::{AgeAnnouncer, Senders};
 use ticks::Ticks;
@@ -42,6 +44,7 @@ pub(super) struct Aging {
     tick_times: BTreeMap<InputGroup, Time>,
     senders: Senders,
     announcers: Vec<AgeAnnouncer>,
+    doze: Doze,
     /// Brought up to date just before a commit.
     saved: Table<(), Saved>,
     is_saved: bool,
@@ -91,6 +94,7 @@ impl Aging {
             tick_times,
             senders,
             announcers,
+            doze: Doze::default(),
             saved,
             is_saved: true,
             committed,
@@ -221,7 +225,8 @@ impl Aging {
 
     /// The task takes no more input until it has said how old that input can be.
     fn announce_age_if_due(&self, lanes: &Lanes, commit_policy: &mut CommitPolicy) {
-        commit_policy.is_forced |= self.announcers.iter().any(|it| it.is_due(&lanes[it.lane]));
+        commit_policy.is_forced |=
+            self.announcers.iter().any(|it| it.needs_commit(&lanes[it.lane]));
     }
 
     /// The stamp above which it needs ticks kept, on each shard that may have some for it.
@@ -260,6 +265,7 @@ impl Task {
         self.aging.tick_times.insert(feed, tick.mark.logged_ms as Time);
         self.lanes.end_quiet_partitions(feed, tick, &self.inputs);
         (self.aging.is_saved, self.lanes.reading) = (false, None);
+        self.doze_if(read_tick(tick)?.0.is_idle());
         self.show_ticks();
         if let Some((notice, is_new)) = notice {
             // Every feed has the notice.

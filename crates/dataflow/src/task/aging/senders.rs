@@ -19,6 +19,8 @@ use crate::task::sorter::Sorter;
 
 /// How much age passes between a sender's slices. Each goes to every receiver, and costs a commit.
 const GRAIN_MS: Time = 2_000;
+/// The same while the sender [dozes](super::doze).
+const DOZING_GRAIN_MS: Time = 45_000;
 /// Under this key, which no sender has, the table of ages keeps the stamp up to which notices of a shortage are stale.
 const STALE_KEY: (Tag, u32) = (Tag::ticks(0), 0);
 
@@ -50,6 +52,12 @@ impl AgeAnnouncer {
         let Age { logged, settled } = lane.age;
         (logged > self.announced.logged || settled - self.announced.settled > GRAIN_MS)
             && (self.is_for_state || lane.graph.announces_age_from(lane.stage + 1))
+    }
+
+    /// Whether it is worth a commit of its own.
+    pub fn needs_commit(&self, lane: &OperatorChain) -> bool {
+        let is_recent = || lane.age.settled - self.announced.settled < DOZING_GRAIN_MS;
+        self.is_due(lane) && !(lane.is_dozing && !self.is_for_state && is_recent())
     }
 
     pub fn announce(&mut self, lane: &OperatorChain) -> Option<Part> {

@@ -14,6 +14,8 @@ use crate::watermark::floor;
 
 /// Age alone is news only when it passes a multiple of this, since that costs each idle task two commits.
 const AGE_GRAIN_MS: Time = 5_000;
+/// The same while the task dozes, if none of the job's state waits for age.
+const DOZING_GRAIN_MS: Time = 60_000;
 /// It is also rounded down to one such part of the grace, so that an idle job lets its shards rest.
 const AGES_PER_GRACE: Time = 60;
 
@@ -52,8 +54,11 @@ impl Progress {
         let step = (graph.promised_grace.get() / AGES_PER_GRACE).max(1);
         let age = match is_running {
             // The windows of the job's readers wait for it.
-            true if graph.announces_age_from(1) => floor(age, step.min(AGE_GRAIN_MS)),
+            true if graph.announces_age_from(1) && !lanes[0].is_dozing => {
+                floor(age, step.min(AGE_GRAIN_MS))
+            }
             true if graph.reads_age => floor(age, step),
+            true if graph.announces_age_from(1) => floor(age, DOZING_GRAIN_MS),
             _ => 0,
         };
         Self { phase, age, watermarks: watermarks.collect() }

@@ -13,21 +13,25 @@ mod directory;
 mod drain;
 mod inbox;
 mod pages;
+mod searches;
 mod segment;
 mod writing;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::panic::resume_unwind;
+use std::rc::Rc;
 
 use tagline_log::{ShardId, Stamp, Tag};
 
 use super::{BlockStore, Entry, fingerprint};
-use crate::SharedStore;
 use crate::encoding::Time;
 use crate::schema::codec::Form;
+use crate::{SharedStore, Unavailable};
 use directory::Directory;
 use inbox::Inbox;
 use pages::Pages;
+use searches::Searches;
 use segment::{Address, Segment, entries_of, overlap};
 use writing::Writing;
 
@@ -41,6 +45,9 @@ pub(crate) type Splitter = Box<dyn Fn(Entry<'_>) -> Vec<(Time, Form, Vec<u8>)>>;
 pub(super) struct Archive {
     directory: Directory,
     pages: Pages,
+    searches: Searches,
+    /// Whether lookups are for a question, and so go to `searches`.
+    is_answering: bool,
     /// An entry is not archived until this and the store's lifetime have passed since it was written.
     indexed_for: Time,
     split: Option<Splitter>,
@@ -85,6 +92,26 @@ impl Archive {
         self.pages.is_fetching()
     }
 
+    pub fn is_answer_waiting(&self) -> bool {
+        self.is_answering && self.searches.is_waiting()
+    }
+
+    fn is_answering(&self) -> bool {
+        self.is_answering && !self.keeps_all_pages
+    }
+
+    /// Asks for the pages of these places that may have the key, and says whether all of them are here.
+    fn request(&mut self, places: &[(Address, u32)], key: &[u8]) -> bool {
+        let missing = match self.is_answering().then(|| Rc::<[u8]>::from(key)) {
+            Some(key) => places
+                .iter()
+                .filter(|it| self.searches.pages((it.0, it.1, key.clone())).is_none())
+                .count(),
+            None => places.iter().filter(|it| !self.pages.request_listed(it.0, Some(it.1))).count(),
+        };
+        missing == 0
+    }
+
     pub fn fetch_counts(&self) -> crate::FetchCounts {
         self.pages.fetch_counts()
     }
@@ -102,6 +129,8 @@ impl BlockStore {
         let archive = self.archive.insert(Box::new(Archive {
             directory: Directory::new(),
             pages: Pages::new(self.ring.memory.clone()),
+            searches: Searches::default(),
+            is_answering: false,
             indexed_for,
             split: None,
             inbox: None,
@@ -175,9 +204,8 @@ impl BlockStore {
     /// Asks for the pages that [`BlockStore::visit_archived`] would read, and says whether all of them are here.
     pub(crate) fn prefetch_archived(&mut self, key: &[u8], expiries: RangeInclusive<Time>) -> bool {
         let Some(archive) = &mut self.archive else { return true };
-        let places = archive.places(key, &expiries, self.fingerprint_mask).into_iter();
-        let missing = places.filter(|&(head, it)| !archive.pages.request_listed(head, Some(it)));
-        let are_here = missing.count() == 0;
+        let places = archive.places(key, &expiries, self.fingerprint_mask);
+        let are_here = archive.request(&places, key);
         self.fetches.note_miss(!are_here);
         are_here & self.prefetch_inbox(key)
     }
@@ -190,12 +218,24 @@ impl BlockStore {
         mut visit: impl FnMut(Entry<'_>),
     ) {
         let (Some(archive), cutoff) = (&mut self.archive, self.clocks.cutoff) else { return };
-        for (head, fingerprint) in archive.places(key, &expiries, self.fingerprint_mask) {
-            for address in archive.pages.listed(head, Some(fingerprint)) {
-                entries_of(archive.pages.read(address), Some(fingerprint))
+        let places = archive.places(key, &expiries, self.fingerprint_mask);
+        if archive.is_answering() && !archive.request(&places, key) {
+            resume_unwind(Box::new(Unavailable::NotFetched));
+        }
+        for (head, fingerprint) in places {
+            let mut visit_page = |page: &[u8]| {
+                entries_of(page, Some(fingerprint))
                     .filter(|it| it.key == key && expiries.contains(&it.expiry))
                     .filter(|it| cutoff.holds(it.expiry, it.born))
                     .for_each(&mut visit);
+            };
+            if archive.is_answering() {
+                let pages = archive.searches.pages((head, fingerprint, key.into()));
+                pages.expect("they are here").for_each(visit_page);
+                continue;
+            }
+            for address in archive.pages.listed(head, Some(fingerprint)) {
+                visit_page(archive.pages.read(address));
             }
         }
         if *expiries.start() <= archive.directory.latest_in_inbox() {
@@ -227,10 +267,32 @@ impl BlockStore {
         self.archive.as_mut()?.pages.poll_fetch()
     }
 
+    /// The same for a question.
+    pub(crate) fn poll_search_fetch(&mut self) -> Option<(Tag, Stamp)> {
+        self.archive.as_mut()?.searches.poll_fetch()
+    }
+
+    /// Sets whether lookups in its archive are for a question. No event waits for the pages of those.
+    pub fn set_answering(&mut self, is_answering: bool) {
+        self.archive.iter_mut().for_each(|it| it.is_answering = is_answering);
+    }
+
+    /// Whether some of those pages have yet to come.
+    pub fn is_searching(&self) -> bool {
+        self.archive.iter().any(|it| it.searches.is_waiting())
+    }
+
+    /// Drops what it has found for a question, and asks for no more.
+    pub fn end_searches(&mut self) {
+        self.archive.iter_mut().for_each(|it| it.searches.clear());
+    }
+
     /// Takes such a page, unless it has been trimmed. Says no if it is missing and may still be needed.
     pub(crate) fn supply_page(&mut self, (tag, stamp): Address, page: Option<&[u8]>) -> bool {
         let archive = self.archive.as_mut().expect("it has asked for a page");
-        archive.pages.supply((tag, stamp), page);
+        if !archive.searches.supply((tag, stamp), page) {
+            archive.pages.supply((tag, stamp), page);
+        }
         let is_trimmed = |&(_, it, through): &_| it == tag && stamp <= through;
         page.is_some()
             || archive.directory.trims().iter().any(is_trimmed)
