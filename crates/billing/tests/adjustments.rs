@@ -273,3 +273,20 @@ fn a_job_of_version_2_gains_them_and_takes_each_once_through_crashes_and_rescale
         assert_eq!(values, refused, "seed {seed}");
     }
 }
+
+#[test]
+fn an_adjustments_id_takes_only_a_few_bytes_of_memory() {
+    const IDS: u64 = 30_000;
+    let memory = Memory::new(Budget::new(0), Box::<Pages>::default(), Sizes::USUAL, 7);
+    let mut job = start(BILLING, &[REFUNDS]).with_memory(memory);
+    let mut memory_after = |round: u64| {
+        for thousands in 0..IDS / 1000 {
+            let id = |it| format!("refund-{round}-{thousands}-{it}-of-some-length");
+            (0..1000).for_each(|it| adjust(&mut job, &id(it), &format!("a{it}"), 1));
+            assert_eq!(job.take_records("charges").len(), 1000);
+        }
+        job.memory_bytes()
+    };
+    let (first, second) = (memory_after(0), memory_after(1));
+    assert!(second < first + 16 * IDS, "{first} bytes, and then {second}");
+}
