@@ -7,6 +7,9 @@
 //! Backfills rest for a moment every few seconds, all at the same time by the wall clock. So what is usual follows
 //! the live load, and a copy is not starved for delays that are not its own. Wrong clocks only make that slower.
 //!
+//! If commits stay slow although the copy has all but stopped, the copy is not their cause. Its least rate then rises, since
+//! the shard is short of a replica meanwhile.
+//!
 //! A copy that [races its leader's log](crate::replica::repair::catch_up) is also allowed twice its shard's growth.
 
 mod strain;
@@ -26,6 +29,9 @@ const IDLE_TICKS: u64 = 200;
 /// The first rate and the least are the greatest divided by these.
 const FIRST_DIVISOR: u64 = 512;
 const LEAST_DIVISOR: u64 = 4096;
+/// While the rate stays near the least, that rises by one part in so many in each period, up to the greatest divided by this.
+const LEAST_RISE_PARTS: u64 = 50;
+const RISEN_LEAST_DIVISOR: u64 = 128;
 /// The rate rises by one more part in so many for each calm period in a row, up to a fifth.
 const RISE_PARTS: u64 = 400;
 /// What the rate allows is saved up for at most so many ticks.
@@ -56,6 +62,7 @@ pub struct CatchUpThrottle {
     is_falling: bool,
     first_bytes_per_second: Option<u64>,
     bytes_per_second: u64,
+    least_bytes_per_second: u64,
     growth_bytes: u64,
     allowance_bytes: i64,
 }
@@ -122,14 +129,19 @@ impl CatchUpThrottle {
     pub fn handle_tick(&mut self, ticks: u64, most_per_second: u64) {
         let first = self.first_bytes_per_second.unwrap_or(most_per_second / FIRST_DIVISOR);
         if ticks >= self.copying_until && self.may_ask() {
-            self.bytes_per_second = first;
+            (self.bytes_per_second, self.least_bytes_per_second) = (first, 0);
             (self.growth_bytes, self.known_bytes_per_second, self.is_falling) = (0, None, false);
         }
+        let mut least =
+            (most_per_second / LEAST_DIVISOR).max(RISE_PARTS).max(self.least_bytes_per_second);
         if ticks.is_multiple_of(PERIOD_TICKS) {
             self.judge_latency(ticks);
             self.adjust_rate(most_per_second / FIRST_DIVISOR);
+            if self.bytes_per_second < 2 * least && least < most_per_second / RISEN_LEAST_DIVISOR {
+                least += least / LEAST_RISE_PARTS;
+            }
+            self.least_bytes_per_second = least;
         }
-        let least = (most_per_second / LEAST_DIVISOR).max(RISE_PARTS);
         self.bytes_per_second = self.bytes_per_second.max(least).min(most_per_second);
         let for_growth = self.growth_bytes / GROWTH_TICKS;
         self.growth_bytes -= for_growth;

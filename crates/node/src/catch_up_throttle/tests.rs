@@ -84,6 +84,22 @@ fn a_copy_is_not_starved_by_a_slow_sync_each_second() {
     assert!(rate_mb > 75.0, "{rate_mb} MB/s");
 }
 
+/// Its commits are as slow as the copy's source says, or as a starved host makes them, whatever the rate.
+#[test]
+fn a_copy_of_200_mb_ends_within_a_minute_and_a_quarter_although_every_page_reports_a_strain() {
+    let (mut throttle, mut copied) = (CatchUpThrottle::default(), 0);
+    for tick in 1..7500 {
+        throttle.handle_tick(tick, 600 * MB);
+        while throttle.may_ask_at(tick * 10_000_000) {
+            let bytes = throttle.allow_page(16 << 10, 8 << 20);
+            throttle.give_back(bytes);
+            throttle.note_page(tick, bytes, 0, true);
+            copied += bytes as u64;
+        }
+    }
+    assert!((200 * MB..300 * MB).contains(&copied), "{} MB", copied / MB);
+}
+
 #[test]
 fn a_copy_soon_regains_its_rate_after_a_disk_has_stalled() {
     let is_stalled = |tick| (2800..3000).contains(&tick);
