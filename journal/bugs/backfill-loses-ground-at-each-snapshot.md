@@ -8,6 +8,6 @@
 
 **Fix.** A replica that accepts a snapshot while it still has gaps may copy twice what it has just missed without pacing (`node/src/replica/repair/catch_up/follow_first.rs`).
 
-**Test.** That seed, in `.ci/suites/simulator`. It has no scripted test, so a change of timing can make it show nothing.
+**Tests.** That seed, in `.ci/suites/simulator`, and `a_replica_that_falls_behind_again_and_again_gains_on_its_gaps_meanwhile` in `sim/tests/simulator/backfills.rs`.
 
 **Cost.** Such a replica takes more of the network than is spare, in proportion to what it misses.

@@ -28,3 +28,7 @@ Fetching ranges of one tag side by side was not built: a restart takes a tag's n
 
 **The race is gone in format 22.** A replica now [follows first](../following-first.md), so what it has to copy only shrinks. The expected failure became
 `a_replica_catches_up_with_a_shard_that_grows_faster_than_it_can_be_copied`. The window and the floor remain for halted replicas, and for clusters in format 21.
+
+**Halted and emptied replicas** were long listed as still racing, by reading. They copy their first snapshot before they follow, but that copy has a fixed end, and at the second they follow first like any other.
+`so_does_a_voter_that_has_lost_its_disks_contents` in `lagging.rs` and `a_halted_replica_catches_up_with_a_shard_that_grows_faster_than_it_can_be_copied` in `server/tests/cluster/halts.rs` show that, with no change to the code.
+One race is left for every replica. If the shard's *state* takes longer to cross the link than the leader keeps its entries, which is for 64 MiB of growth, it takes one snapshot after another.

@@ -384,3 +384,24 @@ fn an_idle_shard_appends_and_sends_nothing_for_comparisons() {
     trio.run(200);
     assert!(digests.get() >= 6);
 }
+
+/// The shard grows by 20 times what its leader keeps in the time that each page takes.
+#[test]
+fn a_halted_replica_catches_up_with_a_shard_that_grows_faster_than_it_can_be_copied() {
+    let mut trio = Trio::new();
+    (trio.network, trio.bulk) = (poisoning(&[THIRD], true), Some(Vec::new()));
+    trio.publish("poison");
+    for tick in 1..=1500 {
+        trio.publish(&"x".repeat(4000));
+        trio.run(1);
+        let is_due = |it: &mut (_, _, Envelope)| tick % 150 == 0 || !is_a("Copied", &it.2);
+        for (from, to, envelope) in
+            Vec::from_iter(trio.bulk.as_mut().unwrap().extract_if(.., is_due))
+        {
+            trio.node(to).handle_envelope(from, envelope);
+        }
+    }
+    assert_eq!(mends(&trio), [0, 0, 1]);
+    let [leader, mended] = [FIRST, THIRD].map(|node| trio.replica(node).applied);
+    assert!(mended + 10 > leader, "it has applied {mended} of {leader} entries");
+}

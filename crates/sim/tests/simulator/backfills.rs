@@ -324,3 +324,22 @@ fn a_record_is_not_on_every_replica_while_one_has_only_the_state() {
     stage.history.borrow_mut().calls.clear();
     stage.finish();
 }
+
+/// Each cut costs it 200 KB, of which the throttle would allow a third before the next.
+#[test]
+fn a_replica_that_falls_behind_again_and_again_gains_on_its_gaps_meanwhile() {
+    let mut stage = Stage::group(3);
+    stage.retune(Tuning { replay_bytes_per_second: 16 << 10, ..Tuning::tiny() });
+    let writer = stage.writer(HOME);
+    for tick in 0..4000 {
+        match tick % 400 {
+            0 => stage.isolate(THIRD),
+            200 => stage.heal(),
+            _ => {}
+        }
+        stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 1000)]);
+        stage.run_for(ms(10));
+    }
+    assert!(stage.coverage().count(BEGUN) > 1);
+    stage.wait_for("the rest of the last cut's records", |it| it.role(THIRD) == Role::Follower);
+}

@@ -4,6 +4,7 @@
 use tagline_log::{NodeId, Role, Tag};
 use tagline_node::Tuning;
 use tagline_sim::{Shape, Stop, World, ms};
+use tagline_store::{FileName, MemoryDisk};
 
 use crate::harness::{HOME, NODES, ORDERS, Stage};
 
@@ -162,6 +163,35 @@ fn a_replica_catches_up_with_a_shard_that_grows_faster_than_it_can_be_copied() {
     assert_eq!(snapshots(&stage), early_snapshots, "it still races the leader's log");
     NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(0)));
     stage.wait_for("the old records", |it| it.role(NODES[2]) == Role::Follower);
+}
+
+/// It copies its first snapshot before it follows, however far its shard gets ahead meanwhile.
+#[test]
+fn so_does_a_voter_that_has_lost_its_disks_contents() {
+    let ruin = |disk: &MemoryDisk| {
+        [0, 1].into_iter().for_each(|copy| _ = disk.flip_bit_at(FileName::Manifest(copy), 20))
+    };
+    for harm in [MemoryDisk::wipe, ruin] {
+        let mut stage = Stage::group(3);
+        let writer = stage.writer(HOME);
+        NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(400)));
+        let snapshots = |it: &Stage| it.coverage().count("catching up from a snapshot");
+        let mut early_snapshots = 0;
+        for tick in 0..1200 {
+            if tick == 10 {
+                stage.restart(NODES[2], harm);
+            } else if tick == 800 {
+                early_snapshots = snapshots(&stage);
+            }
+            stage.client(writer.user).append(writer.instance, &[(ORDERS, 1, 4000)]);
+            stage.run_for(ms(10));
+        }
+        assert!(early_snapshots > 1, "its first copy was not outrun");
+        assert!(!lagging(&stage).contains(&NODES[2]), "the replica has not caught up");
+        assert_eq!(snapshots(&stage), early_snapshots, "it still races the leader's log");
+        NODES[..2].iter().for_each(|&node| stage.slow_reads(node, ms(0)));
+        stage.wait_for("the old records", |it| it.role(NODES[2]) == Role::Follower);
+    }
 }
 
 /// A group of five whose last node has just been offered a snapshot, and has copied nothing of it.
