@@ -8,4 +8,7 @@
 
 **Test.** `a_preferred_leader_that_reaches_only_one_peer_is_handed_the_lead_less_and_less_often` in `sim/tests/simulator/lasting_faults.rs`.
 
-**Cost, and what remains.** While the links stay cut, the shard still has one needless election about every half minute.
+**A second fix.** That still left one needless election about every half minute. Now an heir that has lost asks the voters for an echo four times a second, and stays on probation until it hears a majority (`node/src/replica/leadership/takeover.rs`).
+The test is `a_preferred_leader_with_cut_links_is_not_handed_the_lead_until_they_are_mended`, which was an expected failure.
+
+**Cost, and what remains.** The node is handed no lead of any shard meanwhile, and for up to 32 s after its links are mended. One that hears its peers, and that they do not hear, can still be tried every half minute.

@@ -213,6 +213,7 @@ impl Replica {
                 self.tick_raft(cx);
                 self.steer(cx);
             }
+            self.elections.takeover.handle_tick(&self.log, cx);
             self.tick_enrolment(cx);
             self.tick_halt(cx);
             self.tick_comparison(cx);

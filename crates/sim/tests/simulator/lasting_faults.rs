@@ -244,8 +244,7 @@ fn a_follower_that_is_not_heard_does_not_take_itself_for_ready() {
 }
 
 #[test]
-#[should_panic(expected = "the lead is still handed over in vain")]
-fn known_issue_a_preferred_leader_with_cut_links_causes_elections_for_as_long_as_they_are_cut() {
+fn a_preferred_leader_with_cut_links_is_not_handed_the_lead_until_they_are_mended() {
     let mut stage = Stage::group(5);
     let writer = stage.writer(HOME);
     for &peer in &NODES[2..] {
@@ -260,6 +259,9 @@ fn known_issue_a_preferred_leader_with_cut_links_causes_elections_for_as_long_as
         stage.coverage().count("handing over")
     });
     assert!(later == earlier, "the lead is still handed over in vain");
+    stage.heal();
+    stage.run_for(ms(40_000));
+    assert_eq!(stage.leader(HOME), Some(NODES[0]));
 }
 
 #[test]

@@ -28,10 +28,8 @@ fn and_although_every_round_trip_does() {
     elect_and_save(stage);
 }
 
-/// The election timeout stops doubling at 3.2 s.
 #[test]
-#[should_panic(expected = "no leader is ever elected")]
-fn known_issue_a_leader_is_elected_although_every_round_trip_takes_six_seconds() {
+fn a_leader_is_elected_although_every_round_trip_takes_six_seconds() {
     let mut stage = Stage::group(3);
     stage.weather.latency = ms(3000);
     stage.restart(NODES[0], |_| {});

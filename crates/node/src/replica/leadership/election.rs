@@ -103,6 +103,9 @@ impl Replica {
             self.elections.wake(&mut self.log);
         }
         self.elections.timeout.hear(NodeId(message.from as u32), senders_term(&message), cx.me);
+        if message.msg_type == MessageType::MsgRequestVoteResponse && !message.reject {
+            self.elections.timeout.hear_vote(message.term);
+        }
         if message.msg_type == MessageType::MsgRequestPreVote {
             // So no candidate is ever more than one term ahead of a majority, which bounds the
             // terms that a returning replica must sit out.
@@ -151,7 +154,7 @@ impl Replica {
             // An error means that the sender is not a member, which is no concern of ours.
             drop(self.log.raft.step(message));
             if is_handover && self.log.term() > term {
-                self.elections.offered_term = Some(self.log.term());
+                self.elections.takeover.note_offer(self.log.term());
             }
             self.history.name_term(&mut self.log, &self.links);
         }
@@ -188,6 +191,9 @@ impl Replica {
             return;
         }
         (raft.leader_id, raft.election_elapsed) = (raft::INVALID_ID, 0);
+        if raft.state == StateRole::Candidate {
+            self.elections.timeout.give_up_election(raft.term);
+        }
         self.elections.campaign_ticks = draw_timeout(cx);
         if self.rejoin.may_campaign(&self.log)
             && self.log.may_lead(cx)

@@ -5,6 +5,8 @@
 //! everything stalls now and then, there are false alarms: those who were given up are heard again
 //! before anyone could replace them. A leader that fails alone is replaced, and so is neither.
 //!
+//! The wait grows beyond 3.2 s only if that has proved too short: a vote came after its candidate had given up.
+//!
 //! Calm halves the wait again. A node that knows of long work ahead is also given a while of grace,
 //! which ends with its leader or its connection.
 
@@ -18,6 +20,7 @@ const CALM_TICKS: u64 = 1000;
 /// A start and one split vote are no cause for concern.
 const FREE_SETBACKS: u32 = 2;
 const MAX_SETBACKS: u32 = 6;
+const MAX_SETBACKS_FOR_LATE_VOTES: u32 = 8;
 const GRACE_TICKS: u64 = 200;
 const GRACE_FACTOR: usize = 4;
 
@@ -32,6 +35,8 @@ pub(crate) struct ElectionTimeout {
     /// The term's leader, if this replica has given it up, or is it and has stepped down.
     given_up: Option<NodeId>,
     grace_ticks: u64,
+    /// The last term in which it gave up waiting for votes after the longest usual wait.
+    given_up_term: Option<u64>,
 }
 
 impl ElectionTimeout {
@@ -43,7 +48,8 @@ impl ElectionTimeout {
             if self.led_ticks < SHORT_TERM_TICKS * self.lasting_factor() as u64 {
                 self.note_setback();
             }
-            *self = Self { term, setbacks: self.setbacks, ..Self::default() };
+            let Self { setbacks, given_up_term, .. } = *self;
+            *self = Self { term, setbacks, given_up_term, ..Self::default() };
         } else if let Some(silence_ticks) = silence_ticks {
             self.grace_ticks = self.grace_ticks.saturating_sub(1);
             let shorter_wait = LEASE_TICKS * self.lasting_factor().div_ceil(2);
@@ -69,6 +75,17 @@ impl ElectionTimeout {
         }
     }
 
+    pub fn give_up_election(&mut self, term: u64) {
+        self.given_up_term = Some(term).filter(|_| self.setbacks >= MAX_SETBACKS);
+    }
+
+    /// Notes that a peer has voted for this replica in `term`.
+    pub fn hear_vote(&mut self, term: u64) {
+        if self.given_up_term.take_if(|it| *it == term).is_some() {
+            self.setbacks = MAX_SETBACKS_FOR_LATE_VOTES.min(self.setbacks + 1);
+        }
+    }
+
     /// No wait would have been long enough for a peer that has restarted.
     pub fn note_restart(&mut self, peer: NodeId, me: NodeId) {
         self.given_up.take_if(|it| *it == peer || *it == me);
@@ -88,6 +105,7 @@ impl ElectionTimeout {
     }
 
     fn note_setback(&mut self) {
-        (self.setbacks, self.calm_ticks) = (MAX_SETBACKS.min(self.setbacks + 1), 0);
+        self.setbacks += u32::from(self.setbacks < MAX_SETBACKS);
+        self.calm_ticks = 0;
     }
 }

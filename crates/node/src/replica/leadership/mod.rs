@@ -6,12 +6,14 @@ mod election_timeout;
 mod quiescence;
 pub(crate) mod reconcile;
 mod stalled_quorum;
+mod takeover;
 
 use tagline_log::NodeId;
 
 use self::abstention::Abstention;
 use self::election_timeout::ElectionTimeout;
 use self::quiescence::Quiescence;
+use self::takeover::Takeover;
 use crate::context::Context;
 
 /// When a replica campaigns, and when a leader steps down.
@@ -21,19 +23,18 @@ pub(crate) struct Elections {
     timeout: ElectionTimeout,
     quiescence: Quiescence,
     abstention: Abstention,
-    /// The term in which it was handed the lead, until it is known whether it won that election.
-    offered_term: Option<u64>,
+    pub takeover: Takeover,
 }
 
 impl Elections {
     pub fn new(cx: &mut Context) -> Self {
-        let (timeout, quiescence, abstention, offered_term) = Default::default();
+        let (timeout, quiescence, abstention, takeover) = Default::default();
         Self {
             campaign_ticks: election::draw_timeout(cx),
             timeout,
             quiescence,
             abstention,
-            offered_term,
+            takeover,
         }
     }
 

@@ -13,7 +13,6 @@ use crate::context::Context;
 use crate::health::Fitness;
 use crate::replica::Replica;
 use crate::replica::disk_full::follower_watch::FollowerWatch;
-use crate::replica::leadership::Elections;
 use crate::replica::links::PeerLinks;
 use crate::replica::log::ReplicatedLog;
 use crate::replica::repair::catch_up::ReplicaFetcher;
@@ -53,17 +52,6 @@ impl Reconciler {
     /// The replica to which leadership is being transferred.
     pub fn transfer_target(&self) -> Option<NodeId> {
         self.transfer_target
-    }
-}
-
-impl Elections {
-    /// A transfer target may reach its leader and too few others. It is then not handed the lead again at once.
-    fn judge_takeover(&mut self, log: &ReplicatedLog, cx: &mut Context) {
-        let (term, leader) = (log.term(), log.leader());
-        let ended = self.offered_term.take_if(|&mut offered| term > offered || leader.is_some());
-        if ended.is_some() && leader != Some(cx.me) {
-            cx.health.note_lost_lead(cx.ticks);
-        }
     }
 }
 
@@ -216,7 +204,6 @@ impl Leadership {
 impl Replica {
     pub(crate) fn steer(&mut self, cx: &mut Context) {
         self.follow_role(cx);
-        self.elections.judge_takeover(&self.log, cx);
         let is_whole = self.is_whole(cx);
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.reconciler.transfer_target.is_some()
