@@ -43,7 +43,7 @@ And two nodes that `tagline recover` has given up would then form a majority whe
 A generated test crashes, stops, isolates and rolls back nodes, and moves one between two machines. In its 60 seeds, 281 replicas returned by their notes, and nothing was lost.
 It is a weak test, though. With the planted bug `lazy-crash-notes`, which stops updating the notes, seed 455 was the first to lose a record. So each rule has a scripted test, and so has that bug.
 
-The first version wrote no note until the folder listed the new process, so a crash just after a start lost the proof. The note now also names the process that the folder listed before.
+A test on real processes then found two faults: [a crash during a start](bugs/crash-during-a-start-voids-the-crash-note.md) lost the proof, and [an old folder](bugs/old-folder-and-its-note-undo-a-recovery.md) kept its note through a recovery.
 
 ## Cost, and what is left
 

@@ -103,7 +103,7 @@ pub struct Node {
     process: u64,
     /// As they were last saved, once the process has its id.
     crash_notes: Option<crash_notes::CrashNotes>,
-    /// Processes that peers have named, and that the folder does not list yet.
+    /// Processes of this node that the folder does not list yet.
     unlisted_processes: Vec<ProcessId>,
     ends_questions: read_index::EndsQuestions,
     held_nudges: user_pushes::HeldNudges,

@@ -4,13 +4,11 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::hash::BuildHasher;
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use rustc_hash::FxBuildHasher;
 use tagline_log::Identity;
 
 /// The file starts with the machine's boot id and the data folder's path, each of which ends with this.
@@ -23,7 +21,7 @@ pub(crate) struct CrashNoteFile {
 }
 
 impl CrashNoteFile {
-    /// Opens the file of a node's data folder, and returns what its last process left there.
+    /// Opens a node's file, and returns what its last process left there, if that ran on the same data folder.
     pub fn open(identity: &Identity, data_dir: &Path) -> (Self, Vec<u8>) {
         let open = || {
             let boot_id = fs::read("/proc/sys/kernel/random/boot_id")?;
@@ -40,10 +38,16 @@ impl CrashNoteFile {
         data_dir: &Path,
     ) -> io::Result<(Self, Vec<u8>)> {
         make_private(dir)?;
-        let name = format!("{}-node-{node}-{:016x}", cluster.id, FxBuildHasher.hash_one(data_dir));
-        let mut options = OpenOptions::new();
-        let mut file = options.read(true).write(true).create(true).open(dir.join(name))?;
-        file.try_lock()?;
+        let path = dir.join(format!("{}-node-{node}", cluster.id));
+        let open =
+            || OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path);
+        let mut file = open()?;
+        // Another process runs as this node. Its notes would not cover this one.
+        if file.try_lock().is_err() {
+            fs::remove_file(&path)?;
+            file = open()?;
+            file.try_lock()?;
+        }
         let header =
             [boot_id, &[SEPARATOR], data_dir.as_os_str().as_bytes(), &[SEPARATOR]].concat();
         let mut contents = Vec::new();
@@ -117,16 +121,26 @@ mod tests {
     }
 
     #[test]
-    fn notes_reach_only_the_next_process_of_the_same_folder_and_boot() {
+    fn notes_reach_only_the_very_next_process_and_only_on_the_same_folder_and_boot() {
         let [memory, own, other] = [(); 3].map(|()| TempDir::new().unwrap());
-        let (mut file, _) = open(&memory, "first", own.path()).unwrap();
-        file.write(b"notes").unwrap();
-        assert!(open(&memory, "first", own.path()).is_err(), "two processes share a file");
-        drop(file);
-        assert_eq!(open(&memory, "first", other.path()).unwrap().1, b"");
-        assert_eq!(open(&memory, "first", own.path()).unwrap().1, b"notes");
-        assert_eq!(open(&memory, "later", own.path()).unwrap().1, b"");
-        assert_eq!(open(&memory, "later", own.path()).unwrap().1, b"");
+        let leave = || {
+            let (mut file, _) = open(&memory, "first", own.path()).unwrap();
+            file.write(b"notes").unwrap();
+            file
+        };
+        let inherit =
+            |boot_id, data_dir: &TempDir| open(&memory, boot_id, data_dir.path()).unwrap().1;
+        drop(leave());
+        assert_eq!(inherit("first", &own), b"notes");
+        assert_eq!([inherit("first", &other), inherit("first", &own)], [b""; 2]);
+        drop(leave());
+        assert_eq!([inherit("later", &own), inherit("later", &own)], [b""; 2]);
+
+        let mut running = leave();
+        assert_eq!(inherit("first", &other), b"");
+        running.write(b"newer notes").unwrap();
+        drop(running);
+        assert_eq!(inherit("first", &own), b"");
     }
 
     #[test]
@@ -134,8 +148,10 @@ mod tests {
         let [memory, own, deleted] = [(); 3].map(|()| TempDir::new().unwrap());
         open(&memory, "boot", deleted.path()).unwrap();
         drop(deleted);
-        open(&memory, "boot", own.path()).unwrap();
         let notes = memory.path().join("notes");
+        let file = fs::read_dir(&notes).unwrap().next().unwrap().unwrap().path();
+        fs::rename(file, notes.join("of-another-node")).unwrap();
+        open(&memory, "boot", own.path()).unwrap();
         assert_eq!(fs::read_dir(&notes).unwrap().count(), 1);
         fs::set_permissions(notes, fs::Permissions::from_mode(0o777)).unwrap();
         assert!(open(&memory, "boot", own.path()).is_err());

@@ -130,13 +130,16 @@ impl Driver {
         let (arrivals_in, arrivals) = mpsc::channel(ARRIVALS);
         let (done_in, done) = mpsc::unbounded_channel();
         let process = ProcessId(rand::random());
-        let (crash_notes, inherited) = CrashNoteFile::open(&wiring.identity, &wiring.data_dir);
+        let (mut crash_notes, inherited) = CrashNoteFile::open(&wiring.identity, &wiring.data_dir);
+        let mut saved = Ok(());
+        let processes = node.begin_process(process, &inherited, |it| saved = crash_notes.write(it));
+        saved?;
         let callers = Arc::new(PeerVerifier {
             identity: wiring.identity.clone(),
             process,
             credentials: wiring.credentials.clone(),
             topology: wiring.topology.subscribe(),
-            processes: node.begin_process(process, &inherited).into(),
+            processes: processes.into(),
             dialler: Default::default(),
         });
         let port = Arc::new(PortListener {

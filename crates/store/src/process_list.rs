@@ -14,20 +14,23 @@ const MAX_PROCESSES: usize = 512;
 const ID_BYTES: usize = size_of::<u64>();
 
 impl Store {
-    /// Adds `process` to the list as soon as the store [writes](Store::begin_writing), and returns those that came
-    /// before it. This blocks.
-    pub fn add_process(&mut self, process: ProcessId) -> Vec<ProcessId> {
-        let earlier = load(&*self.pages.disk);
-        self.unsaved_processes = [&earlier[..], &[process]].concat();
+    /// The list as it is on disk. This blocks.
+    pub fn listed_processes(&self) -> Vec<ProcessId> {
+        load(&*self.pages.disk)
+    }
+
+    /// Adds `process` to the list as soon as the store [writes](Store::begin_writing). This blocks.
+    pub fn add_process(&mut self, process: ProcessId) {
+        self.unsaved_processes = self.listed_processes();
+        self.unsaved_processes.push(process);
         if !self.is_read_only() {
             self.save_processes();
         }
-        earlier
     }
 
     /// Adds processes that have run as this node elsewhere, before the present one. This blocks.
     pub fn add_other_processes(&mut self, others: &[ProcessId]) {
-        self.unsaved_processes = load(&*self.pages.disk);
+        self.unsaved_processes = self.listed_processes();
         let present = self.unsaved_processes.pop();
         if present.is_some() {
             self.unsaved_processes.extend(others.iter().copied().chain(present));

@@ -155,7 +155,8 @@ impl World {
         host.disk_id = node.status().disk;
         let (started, inbox, jobs) = (self.now, Vec::new(), BTreeMap::new());
         let (process, jumped) = (ProcessId(seed), Duration::ZERO);
-        let peers = node.begin_process(process, &host.crash_notes);
+        let inherited = host.crash_notes.clone();
+        let peers = node.begin_process(process, &inherited, |it| host.crash_notes = it.into());
         host.process = Some(Process {
             id: process,
             peers,

@@ -51,7 +51,7 @@ fn with_one_node_dead_the_others_crash_in_turn_again_and_again() {
     save_and_lose_the_leader(&mut stage, writer);
     for node in [CRASHED, LAGGARD, LAGGARD, CRASHED] {
         // Each start is cut short at another point of its return.
-        for running_ms in [10, 20, 320, 350, 600] {
+        for running_ms in [0, 0, 20, 320, 350, 600] {
             crash(&mut stage, node, |_| {});
             stage.run_for(ms(running_ms));
         }
@@ -173,6 +173,29 @@ fn a_note_shows_that_a_witness_has_missed_a_recovery() {
     crash(&mut stage, CRASHED, |disk| disk.restore(&copy));
     stage.run_for(ms(3000));
     assert_eq!(stage.role(CRASHED), Role::Returning);
+}
+
+#[test]
+#[should_panic(expected = "it goes on without the recovered shard's records")]
+fn known_issue_a_note_on_an_old_machine_is_believed_beside_a_node_that_a_recovery_has_given_up() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.stop(CRASHED, Stop::Kill);
+    stage.run_for(ms(100));
+    stage.isolate(LEADER);
+    let copy = stage.disk(CRASHED).snapshot();
+    change_machines(&mut stage, CRASHED, Some(&copy));
+    stage.recover_without(&[LEADER]);
+    stage.save(writer, ORDERS);
+    [CRASHED, LAGGARD].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
+    stage.run_for(ms(100));
+    stage.heal();
+    change_machines(&mut stage, CRASHED, None);
+    stage.run_for(ms(3000));
+    assert!(
+        stage.role(CRASHED) == Role::Returning,
+        "it goes on without the recovered shard's records"
+    );
 }
 
 #[test]
