@@ -20,6 +20,7 @@ mod link_probes;
 mod paused_ages;
 mod peer;
 mod peer_input;
+mod port_check;
 mod push_limit;
 mod read_index;
 mod replica;
@@ -107,6 +108,7 @@ pub struct Node {
     unlisted_processes: Vec<ProcessId>,
     ends_questions: read_index::EndsQuestions,
     held_nudges: user_pushes::HeldNudges,
+    port_check: port_check::PortCheck,
     /// Whether this process has found that it went back in time.
     was_rewound: bool,
     /// Whether a recovery has given up its disk, so that it is about to be stopped.
@@ -196,6 +198,7 @@ impl Node {
             unlisted_processes: Vec::new(),
             ends_questions: Vec::new(),
             held_nudges: BTreeMap::new(),
+            port_check: Default::default(),
             was_rewound: false,
             is_given_up: false,
             unheeded_topology: None,

@@ -67,6 +67,7 @@ impl Node {
             Contents::Topology(topology) if topology.conflicts_with(&cx.topology) => {}
             Contents::Topology(topology) => self.set_topology(topology),
             Contents::Receipt | Contents::Sightings(_) | Contents::Recoveries(_) => {}
+            Contents::CallMe(()) => {}
             Contents::Probe { echoes } => cx.echo_probe(from, echoes),
             Contents::Letter(shard, letter) => {
                 if self

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::{Instant, SystemTime};
 
@@ -141,6 +142,7 @@ impl Driver {
             topology: wiring.topology.subscribe(),
             processes: processes.into(),
             dialler: Default::default(),
+            was_called: false.into(),
         });
         let port = Arc::new(PortListener {
             callers: Arc::clone(&callers),
@@ -285,6 +287,10 @@ impl Driver {
                 if !others.is_empty() {
                     self.node.handle_other_processes(&others);
                 }
+                if envelopes.iter().any(Envelope::asks_for_call) {
+                    let callers = Arc::clone(&self.port.callers);
+                    tokio::spawn(async move { callers.knock(peer).await });
+                }
                 self.link_monitor.note_frame(peer);
                 self.peers.heard(peer, route);
                 if !envelopes.iter().all(Envelope::is_receipt) {
@@ -319,6 +325,7 @@ impl Driver {
         self.load_meter.handle_tick(&self.helpers);
         self.node.handle_cpu_time(thread_cpu_time());
         self.node.handle_tick();
+        self.node.check_port(self.port.callers.was_called.swap(false, Relaxed));
         if *self.wiring.lacks_controller.borrow() {
             self.node.introduce_itself();
         }

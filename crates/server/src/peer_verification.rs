@@ -3,6 +3,9 @@
 //! Source addresses would say nothing behind a proxy or on a machine with several. What counts is
 //! that the listed address leads to the same process. [`PeerProcesses`] keeps the account.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::Mutex;
 use tagline_log::net::connection::{FramedConnection, Hello, HelloReply, PeerHello, Purpose};
 use tagline_log::net::relay::{Call, Dialler};
@@ -20,6 +23,8 @@ pub(crate) struct PeerVerifier {
     pub topology: watch::Receiver<Topology>,
     pub processes: Mutex<PeerProcesses>,
     pub dialler: Dialler,
+    /// Set whenever a peer has called, for the check of this node's port.
+    pub was_called: AtomicBool,
 }
 
 /// Why a process is not taken for the peer that it says it is.
@@ -70,12 +75,7 @@ impl PeerVerifier {
         route: Option<Route>,
         on_reach: impl FnOnce(),
     ) -> Result<(FramedConnection, ProcessId), ConnectError> {
-        let Identity { cluster, node } = self.identity.clone();
-        let own_address = self.address_of(node).unwrap_or_default();
-        let caller = PeerHello { node, route, process: self.process, address: own_address };
-        let hello =
-            Hello { to: Some((cluster, peer)), purpose: Purpose::Peer(caller), login: None };
-        let address = call.address().to_owned();
+        let (hello, address) = (self.hello(peer, route), call.address().to_owned());
         let check = self.processes.lock().begin_check(peer);
         match call.dial(&hello, &self.credentials, on_reach).await? {
             (stream, HelloReply::Peer(process)) => {
@@ -87,8 +87,25 @@ impl PeerVerifier {
         }
     }
 
+    /// Shows `peer` that its port takes connections, if it does. No relay is tried, since others are asked too.
+    pub async fn knock(&self, peer: NodeId) {
+        if let Some(address) = self.address_of(peer) {
+            drop(
+                FramedConnection::dial(&address, &self.hello(peer, None), &self.credentials).await,
+            );
+        }
+    }
+
+    fn hello(&self, peer: NodeId, route: Option<Route>) -> Hello {
+        let Identity { cluster, node } = self.identity.clone();
+        let address = self.address_of(node).unwrap_or_default();
+        let caller = PeerHello { node, route, process: self.process, address };
+        Hello { to: Some((cluster, peer)), purpose: Purpose::Peer(caller), login: None }
+    }
+
     /// The answer to a node that has called, or none if it cannot be told yet who that is.
     pub async fn greeting(&self, caller: &PeerHello) -> Option<HelloReply> {
+        self.was_called.store(true, Relaxed);
         let verdict = match caller.route {
             Some(_) => self.judge(caller.node, caller.process).await,
             None => Ok(()),

@@ -138,9 +138,10 @@ impl Health {
         let are_peers_sound =
             was_lossy || u32::from(loss.per_mille) >= TIMES_WORSE * u32::from(peers_most);
         // If no peer is serving, it is the clients that have gone.
-        let is_unreachable = own.clients == ClientContact::Lost
-            && median(peers, |peer| (peer.clients == ClientContact::Lost).into()) == 0
-            && peers.iter().any(|peer| peer.clients == ClientContact::Serving);
+        let is_unreachable = self.takes_no_connections
+            || own.clients == ClientContact::Lost
+                && median(peers, |peer| (peer.clients == ClientContact::Lost).into()) == 0
+                && peers.iter().any(|peer| peer.clients == ClientContact::Serving);
         let known_links = known.filter(|it| matches!(it, Symptom::SlowLinks(_)));
         let has_slow_links = (are_own_links_slow || known_links.is_some())
             && is_worse(own.round_trip_ms, SLOW_ROUND_TRIP_MS, |peer| peer.round_trip_ms);

@@ -113,6 +113,8 @@ pub(crate) struct Health {
     pub pauses: Pauses,
     pub round_trips: RoundTrips,
     pub clients: ClientContact,
+    /// The verdict of the [check of its port](crate::port_check).
+    pub takes_no_connections: bool,
     pub vitals: HealthReport,
     /// The peer whose link loses packets, while it is not known which end is to blame.
     pub suspect: Option<NodeId>,

@@ -54,12 +54,20 @@ pub(crate) enum Contents {
     },
     /// The last of each shard.
     Recoveries(Vec<Recovery>),
+    /// Asks for a new connection, by which the sender [checks its port](crate::port_check).
+    #[serde(with = "tagline_log::VariantSince::<23>")]
+    CallMe(()),
 }
 
 impl Envelope {
     /// Whether it only says that the bulk connection works.
     pub fn is_receipt(&self) -> bool {
         matches!(self.contents, Contents::Receipt)
+    }
+
+    /// Whether its sender asks to be greeted on a new connection, which is then closed.
+    pub fn asks_for_call(&self) -> bool {
+        matches!(self.contents, Contents::CallMe(()))
     }
 
     /// An envelope to go just before this one.
@@ -92,6 +100,7 @@ impl Envelope {
             Contents::Letter(_, letter) => !letter.may_go_unanswered(),
             Contents::Topology(_) => true,
             Contents::Receipt | Contents::Sightings(_) | Contents::Recoveries(_) => false,
+            Contents::CallMe(()) => false,
             Contents::Probe { echoes } => *echoes > 0,
         }
     }
