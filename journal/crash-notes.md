@@ -26,10 +26,11 @@ They were compared by argument, and only the last was built.
 | The disk is rolled back or emptied. | The log must reach the note, and the folder's list of processes must end with the note's. | `a_disk_that_is_rolled_back_…` |
 | An old disk has polled its peers, and crashes before it has caught up. | The note includes the end that the poll made it wait for. | `an_old_disk_that_has_polled_…` |
 | The node has run on another machine since. | That process polled a peer of every majority, which names it. Only peers that are sound count, since a restarted one may have forgotten the name. | `a_note_is_void_once_…` |
-| The machine is restored with its memory, and the process is then killed. | The note has its running time, and a peer's answer says how long it heard that incarnation run. This field is why notes wait for format 23. | `so_is_one_that_was_restored_…` |
+| Every peer has restarted, so none names that process. | A peer is sound only once its log reaches all that its own poll reported, also if it returned by a note. | `a_peer_that_has_returned_by_its_own_note_…` |
+| The machine is restored with its memory, and the process is then killed. | The note has its running time, and a peer's answer says how long it heard that incarnation run. This field is why notes wait for format 23. | `a_note_is_void_if_it_was_restored_…` |
 | A witness misses an incarnation, and later shows its record to an old disk. | After a clean stop, the note names the witness, whose answer is still needed. | `after_a_clean_stop_…` |
 
-A leader [answers ahead of its disk](ahead-of-the-disk.md), but does not count that copy, so its note need not cover it. The replica serves nothing until it has applied the best log that a peer reported.
+A leader [answers ahead of its disk](ahead-of-the-disk.md), but does not count that copy, so its note need not cover it. As after any poll, the replica backs no log behind the best one reported, and serves nothing until it has applied that.
 
 A note also refutes a [stale witness](bugs/stale-witness-after-vouch.md), if it shows a later end than the witness's record.
 
@@ -40,10 +41,10 @@ And two nodes that `tagline recover` has given up would then form a majority whe
 
 ## What the tests showed
 
-A generated test crashes, stops, isolates and rolls back nodes, and moves one between two machines. In its 60 seeds, 281 replicas returned by their notes, and nothing was lost.
+A generated test crashes, stops, isolates and rolls back nodes, and moves one between two machines. In its first 60 seeds, 281 replicas returned by their notes, and nothing was lost.
 It is a weak test, though. With the planted bug `lazy-crash-notes`, which stops updating the notes, seed 455 was the first to lose a record. So each rule has a scripted test, and so has that bug.
 
-A test on real processes then found two faults: [a crash during a start](bugs/crash-during-a-start-voids-the-crash-note.md) lost the proof, and [an old folder](bugs/old-folder-and-its-note-undo-a-recovery.md) kept its note through a recovery.
+A test on real processes then found three faults: [two notes](bugs/two-notes-elect-a-leader-without-acknowledged-records.md) lost records, [a crash during a start](bugs/crash-during-a-start-voids-the-crash-note.md) lost the proof, and [an old folder](bugs/old-folder-and-its-note-undo-a-recovery.md) kept its note through a recovery.
 
 ## Cost, and what is left
 

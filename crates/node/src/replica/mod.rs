@@ -354,6 +354,6 @@ impl Replica {
 
     /// What it must have applied to be caught up.
     fn needed(&self) -> LogEnd {
-        self.rejoin.floor().max(self.rejoin.shown).max(self.fetcher.trusted_from())
+        self.rejoin.floor().max(self.fetcher.trusted_from())
     }
 }

@@ -129,8 +129,34 @@ fn a_note_is_void_once_the_node_has_run_on_another_machine() {
     }
 }
 
+/// Both peers have restarted, so nobody names the process on the other machine. Only the old leader has its record.
 #[test]
-fn so_is_one_that_was_restored_with_its_machine() {
+fn a_peer_that_has_returned_by_its_own_note_counts_only_once_it_has_caught_up() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.stop(CRASHED, Stop::Kill);
+    let copy = stage.disk(CRASHED).snapshot();
+    change_machines(&mut stage, CRASHED, Some(&copy));
+    stage.wait_for("it to return", |it| it.role(CRASHED) == Role::Follower);
+    stage.stop(LAGGARD, Stop::Kill);
+    stage.save(writer, ORDERS);
+    [LEADER, CRASHED].into_iter().for_each(|node| stage.stop(node, Stop::Kill));
+    stage.run_for(ms(100));
+    change_machines(&mut stage, CRASHED, None);
+    stage.start(LEADER).unwrap();
+    stage.run_for(ms(200));
+    stage.stop(CRASHED, Stop::Kill);
+    stage.start(LAGGARD).unwrap();
+    stage.run_for(ms(150));
+    stage.isolate(LEADER);
+    stage.run_for(ms(500));
+    assert_eq!(stage.coverage().count(PROVED), 1);
+    stage.start(CRASHED).unwrap();
+    assert_waits(stage);
+}
+
+#[test]
+fn a_note_is_void_if_it_was_restored_with_its_machine() {
     let begin = || {
         let mut stage = Stage::group(3);
         (stage.writer(HOME), stage)
@@ -238,6 +264,7 @@ fn run(replicas: u32, seed: u64) -> Coverage {
                 stage.run_for(ms(50));
                 crash(&mut stage, node, |_| {});
             }
+            9 => others().for_each(|node| crash(&mut stage, node, |_| {})),
             7..9 => {
                 let takes_copy = !std::mem::replace(&mut has_moved, true) || rng.random();
                 change_machines(&mut stage, CRASHED, Some(copy).filter(|_| takes_copy));

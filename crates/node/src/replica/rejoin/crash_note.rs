@@ -94,7 +94,8 @@ impl Replica {
             let running_ms = cx.running_time().as_millis() as u64;
             rejoin.note = Some(CrashNote {
                 term,
-                end: synced.max(rejoin.floor()),
+                // The next poll gives a proved disk its floor again, so another crash meanwhile does not void the proof.
+                end: if rejoin.is_proved { synced } else { synced.max(rejoin.floor()) },
                 witness: self.clean_stop.witness(),
                 incarnation: self.links.incarnation(),
                 running_ms: running_ms.next_multiple_of(RUNNING_STEP_MS),

@@ -41,8 +41,8 @@ pub(crate) struct RejoinState {
     /// Whether it has left Raft again since.
     has_withdrawn: bool,
     pub(super) note: Option<CrashNote>,
-    /// A leader answers ahead of its own disk, so even a disk that is current may lack what was shown up to here.
-    pub shown: LogEnd,
+    /// Whether its note has cleared it.
+    pub(super) is_proved: bool,
     /// Whether the shard was made while this process ran, so that no earlier incarnation has done anything.
     pub is_first_incarnation: bool,
     pub disk: DiskStanding,
@@ -72,7 +72,7 @@ impl RejoinState {
             is_cleared: false,
             has_withdrawn: false,
             note: None,
-            shown: LogEnd::default(),
+            is_proved: false,
             is_first_incarnation: false,
             disk: DiskStanding::Joining,
             reported: LogEnd::default(),
@@ -245,12 +245,14 @@ impl RejoinState {
         })
     }
 
-    /// Clears a replica whose disk is current, and that has voted in no term after `term`.
+    /// Clears a replica whose disk is current, and that has voted in no term after `term`. It too is sound only once it
+    /// has caught up with its peers, since it has forgotten the processes of theirs that it knew.
     fn conclude_by_note(&mut self, term: u64) -> u64 {
         tracing::info!("its disk has all that its last process synced, so a majority is enough");
-        self.shown = self.poll.reports.values().map(|report| report.end).max().unwrap_or_default();
+        self.reported =
+            self.poll.reports.values().map(|report| report.end).max().unwrap_or_default();
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
-        (self.is_cleared, self.abstain_through) = (true, term);
+        (self.is_cleared, self.is_proved, self.abstain_through) = (true, true, term);
         term
     }
 
