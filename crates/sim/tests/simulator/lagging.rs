@@ -169,7 +169,7 @@ fn a_replica_catches_up_with_a_shard_that_grows_faster_than_it_can_be_copied() {
 #[test]
 fn so_does_a_voter_that_has_lost_its_disks_contents() {
     let ruin = |disk: &MemoryDisk| {
-        [0, 1].into_iter().for_each(|copy| _ = disk.flip_bit_at(FileName::Manifest(copy), 20))
+        [0, 1].into_iter().for_each(|copy| disk.flip_bit_at(FileName::Manifest(copy), 20))
     };
     for harm in [MemoryDisk::wipe, ruin] {
         let mut stage = Stage::group(3);
