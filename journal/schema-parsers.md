@@ -23,4 +23,4 @@ Only the chosen ones were built. The others were weighed by reading the librarie
 ## How they are checked
 
 `crates/schema/src/tests` has the libraries read the same random records under random schemas. Its `fuzz.rs` damages schemas on a stack of 512 KiB, and requires that whatever a library takes is taken too.
-A `.proto` file must give the same table as the library's descriptor of it. They have not been compared with protoc or Java's Avro themselves.
+A `.proto` file must give the same table as the library's descriptor of it. `tests/schemas/test_references.py` compares them with protoc and Java's Avro themselves, which [found one fault](bugs/avro-alias-hides-a-type-without-a-namespace.md).
