@@ -11,4 +11,10 @@ The first fix asked that only of a stopped job, and `move-is-accepted-without-ro
 
 **Test.** `a_move_needs_room_for_three_times_all_of_the_state`, and the case.
 
-**Limit.** If something else fills the disks during a move, that still waits for room.
+**Producers could still take that room.** A job reads no input while it moves state, so its own unread input could fill the disks, and nothing could free them.
+From format 23 on, the command puts the room that it has checked into the rescale. The catalog's policy carries it to each shard, which refuses producers rather than give it up, until the rescale has ended, is called off, or its job is removed.
+The case is `move-keeps-its-room-from-producers`. A way to call off a move was not built: entries have left their old partitions by then, so going back would be a second move, and need as much room.
+
+**Cost.** The whole amount is kept until the end, although the move uses it up meanwhile. So with room for less than six times the state, producers may be refused late in a move.
+
+**Limit.** Other jobs' markers, and other programs, can still take that room.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Spaces;
+use crate::{FieldSince, Spaces};
 
 /// What one version of the catalog demands of a shard.
 ///
@@ -19,6 +19,9 @@ pub struct CatalogPolicy {
     pub retired_writers: Spaces,
     /// The spaces that take appends from writers, and no [publishes](crate::Command::Publish).
     pub closed: Spaces,
+    /// The room on each of its disks that producers may not have, since rescales need it to move their jobs' state.
+    #[serde(with = "FieldSince::<23>")]
+    pub kept_bytes: u64,
 }
 
 impl CatalogPolicy {

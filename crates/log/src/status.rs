@@ -36,9 +36,9 @@ pub struct NodeStatus {
     /// A random number that tells this process from any other of its node. None before format 22.
     #[serde(with = "crate::FieldSince::<22>")]
     pub process: Option<u64>,
-    /// The room that it keeps for the batches of open transactions, if only that makes its disk full.
+    /// The room that it keeps for open transactions and rescales, if only that makes its disk full.
     #[serde(with = "crate::FieldSince::<23>")]
-    pub kept_for_transactions_bytes: u64,
+    pub kept_bytes: u64,
 }
 
 impl NodeStatus {

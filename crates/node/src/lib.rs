@@ -500,10 +500,10 @@ impl Node {
     /// The node's state.
     pub fn status(&self) -> NodeStatus {
         let (cx, usage) = (&self.context, self.context.store.usage());
-        let staged = self.replicas.values().map(Replica::staged_bytes);
-        let (staged_bytes, room_bytes) = (staged.max().unwrap_or(0), cx.store.room_bytes());
+        let kept = self.replicas.values().map(Replica::kept_bytes);
+        let (kept_bytes, room_bytes) = (kept.max().unwrap_or(0), cx.store.room_bytes());
         let is_kept_full = cx.store.space() == DiskSpace::Plenty
-            && cx.store.space_after(staged_bytes) >= DiskSpace::Low;
+            && cx.store.space_after(kept_bytes) >= DiskSpace::Low;
         let tells_why = is_kept_full && cx.topology.format() >= 23;
         NodeStatus {
             id: cx.me,
@@ -511,8 +511,8 @@ impl Node {
             topology_version: cx.topology.version,
             replicas: self.replicas.values().map(|replica| replica.status(cx)).collect(),
             disk_full: cx.store.is_full() || is_kept_full,
-            room_bytes: if is_kept_full { 0 } else { room_bytes.saturating_sub(staged_bytes) },
-            kept_for_transactions_bytes: if tells_why { staged_bytes } else { 0 },
+            room_bytes: if is_kept_full { 0 } else { room_bytes.saturating_sub(kept_bytes) },
+            kept_bytes: if tells_why { kept_bytes } else { 0 },
             disk_bytes: usage.disk_bytes,
             written_bytes: usage.written_bytes,
             symptom: cx.health.symptom,

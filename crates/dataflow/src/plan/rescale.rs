@@ -124,7 +124,7 @@ impl Definition {
             edit: (!is_same).then_some(Edit::RescaleJob {
                 name,
                 from,
-                plan: RescalePlan { plan, groups },
+                plan: RescalePlan { plan, groups, kept_bytes: Default::default() },
             }),
             moves_state,
             stages: bounds.iter().zip(&counts).enumerate().map(describe).collect(),

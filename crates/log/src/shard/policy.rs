@@ -3,13 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Effect, Effects, ShardState};
-use crate::{Answer, CatalogPolicy, Refusal, Spaces, Stamp, Tag};
+use crate::{Answer, CatalogPolicy, FieldSince, Refusal, Spaces, Stamp, Tag};
 
 /// What a shard keeps of its latest policy, apart from what that retired.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Enforced {
     pub version: u64,
     pub closed: Spaces,
+    #[serde(with = "FieldSince::<23>")]
+    kept_bytes: u64,
 }
 
 impl Enforced {
@@ -19,19 +21,25 @@ impl Enforced {
 }
 
 impl ShardState {
+    /// The room that producers may not have: what open transactions will take when they are published, and what
+    /// [the policy](CatalogPolicy::kept_bytes) keeps.
+    pub fn kept_bytes(&self) -> u64 {
+        self.transactions.staged_bytes().saturating_add(self.enforced.kept_bytes)
+    }
+
     pub(super) fn enforce(
         &mut self,
         policy: CatalogPolicy,
         effects: &mut Effects,
     ) -> Result<Answer, Refusal> {
-        let CatalogPolicy { version, retired, retired_writers, closed } = policy;
+        let CatalogPolicy { version, retired, retired_writers, closed, kept_bytes } = policy;
         self.enforced.check_version(version)?;
         self.writers.retire(&retired_writers)?;
         if !retired.ranges().is_empty() {
             self.retire(retired, effects)?;
         }
         let is_staged = self.transactions.may_publish_to(&closed, &self.tags);
-        self.enforced = Enforced { version, closed };
+        self.enforced = Enforced { version, closed, kept_bytes };
         Ok(if is_staged { Answer::StillStaged(()) } else { Answer::Done })
     }
 

@@ -161,6 +161,7 @@ impl Catalog {
             }
             Change::Job(job) => {
                 self.note_new_uses(&job);
+                self.note_kept_room(&job);
                 self.jobs_used = self.jobs_used.max(job.id.0);
                 self.use_spaces_below(job.spaces().end);
                 if !job.running {

@@ -69,6 +69,9 @@ pub struct Rescale {
     /// The greatest [`HandoverReport::last_event`], once all old tasks have reported one.
     #[serde(with = "FieldSince::<23>")]
     pub last_event: Option<Stamp>,
+    /// See [`RescalePlan::kept_bytes`](crate::RescalePlan::kept_bytes).
+    #[serde(with = "FieldSince::<23>")]
+    pub kept_bytes: BTreeMap<ShardId, u64>,
 }
 
 /// What else sets the old generation apart, if the job is being replaced.

@@ -36,11 +36,14 @@ impl Catalog {
     pub fn policy(&self, shard: ShardId) -> CatalogPolicy {
         let outputs = self.streams.values().filter(|stream| stream.owner.is_some());
         let here = outputs.filter(|stream| self.shards_of(stream.tags()).any(|it| it == shard));
+        let jobs = self.jobs.values().filter(|job| !job.is_outgoing());
+        let kept = jobs.flat_map(|job| kept_room(job)).filter(|it| *it.0 == shard);
         CatalogPolicy {
             version: self.version,
             retired: self.dead_spaces(),
             retired_writers: self.removed_jobs(),
             closed: Vec::from_iter(here.map(|stream| stream.space..stream.space + 1)).into(),
+            kept_bytes: kept.fold(0, |sum, (_, &bytes)| bytes.saturating_add(sum)),
         }
     }
 
@@ -102,6 +105,16 @@ impl Catalog {
         }
     }
 
+    /// Called before `new` replaces the job of its id. A rescale keeps room from its start to its end.
+    pub(super) fn note_kept_room(&mut self, new: &Job) {
+        let old = self.jobs.get(&new.id).cloned();
+        let before = Vec::from_iter(old.iter().flat_map(|it| kept_room(it)));
+        if !kept_room(new).eq(before.iter().copied()) && !new.is_outgoing() {
+            let shards = kept_room(new).chain(before).map(|it| *it.0).collect();
+            self.note_unaware(Subject::Job(new.plan.name.clone()), shards);
+        }
+    }
+
     pub(super) fn note_unenforced_stream(&mut self, stream: &Stream) {
         self.note_unenforced(Subject::Stream(stream.name.clone()), stream.tags());
     }
@@ -111,10 +124,17 @@ impl Catalog {
         let changelogs = job.tasks().map(|(task, _)| job.changelog(task.index));
         let outputs = job.tasks().flat_map(|(task, _)| job.partitions(task, Access::Write));
         self.note_unenforced(Subject::Job(job.plan.name.clone()), changelogs.chain(outputs));
+        if kept_room(job).next().is_some() {
+            let shards = kept_room(job).map(|it| *it.0).collect();
+            self.note_unaware(Subject::Job(job.plan.name.clone()), shards);
+        }
     }
 
     fn note_unenforced(&mut self, subject: Subject, tags: impl Iterator<Item = Tag>) {
-        let mut shards = BTreeSet::from_iter(self.shards_of(tags));
+        self.note_unaware(subject, self.shards_of(tags).collect());
+    }
+
+    fn note_unaware(&mut self, subject: Subject, mut shards: BTreeSet<ShardId>) {
         shards.extend(self.unenforced.get(&subject).iter().flat_map(|earlier| &earlier.shards));
         self.unenforced.insert(subject, Unenforced { version: self.version, shards });
     }
@@ -140,4 +160,9 @@ impl Catalog {
             }
         }
     }
+}
+
+/// The room that a job's rescale keeps on each shard.
+fn kept_room(job: &Job) -> impl Iterator<Item = (&ShardId, &u64)> {
+    job.lineage.rescale.iter().flat_map(|it| &it.kept_bytes)
 }

@@ -83,6 +83,7 @@ impl Catalog {
             gathers_watermarks: false,
             least_watermarks: None,
             last_event: None,
+            kept_bytes: Default::default(),
             replaced: Some(ReplacedJob {
                 stream_spaces: old.stream_spaces.clone(),
                 revision: old.revision,

@@ -1,8 +1,8 @@
 //! The rules for starting a [rescale](crate::Rescale), calling it off, and taking it step by step to its end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tagline_log::{Stamp, Tag};
+use tagline_log::{FieldSince, ShardId, Stamp, Tag};
 
 use super::Rejection;
 use crate::{
@@ -22,6 +22,10 @@ pub struct RescalePlan {
     pub plan: Plan,
     /// Its [`Rescale::groups`].
     pub groups: Vec<HandoverGroup>,
+    /// The room that each shard is to keep from producers until the rescale has ended. A job that moves its state reads
+    /// no input, so nothing could free a disk that filled meanwhile.
+    #[serde(with = "FieldSince::<23>")]
+    pub kept_bytes: BTreeMap<ShardId, u64>,
 }
 
 impl Catalog {
@@ -36,10 +40,13 @@ impl Catalog {
             return Err(Rejection::Outdated(name.into()));
         }
         self.check_rescalable(&old)?;
-        let RescalePlan { plan, groups } = next.clone();
+        let RescalePlan { plan, groups, kept_bytes } = next.clone();
         let (id, first_space) = (self.next_job(), self.next_space());
         let Plan { release, streams, tasks, layout, .. } = plan;
         let plan = Plan { release, streams, tasks, layout, ..old.plan.clone() };
+        if kept_bytes.keys().any(|shard| !self.shards.contains_key(shard)) {
+            return Err(Rejection::Outdated(name.into()));
+        }
         self.check_growth(&old, &plan)?;
         self.check_plan(&plan).map_err(|error| match error {
             Rejection::InvalidPlan(reason) => Rejection::Unscalable(reason),
@@ -61,6 +68,7 @@ impl Catalog {
             least_watermarks: None,
             replaced: None,
             last_event: None,
+            kept_bytes,
         };
         let [old, mut new] = generations(old, rescale, first_space, plan);
         if new.plan.release != old.plan.release {

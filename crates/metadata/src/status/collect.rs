@@ -209,10 +209,7 @@ impl NodeReplies {
             room_bytes: self.nodes.get(id).map_or(0, |it| it.room_bytes),
             written_bytes: self.nodes.get(id).map_or(0, |it| it.written_bytes),
             disk_full: self.nodes.get(id).is_some_and(|it| it.disk_full),
-            kept_for_transactions_bytes: self
-                .nodes
-                .get(id)
-                .map_or(0, |it| it.kept_for_transactions_bytes),
+            kept_bytes: self.nodes.get(id).map_or(0, |it| it.kept_bytes),
             symptom: self.nodes.get(id).and_then(|it| it.symptom),
         });
         let workers = self.catalog.workers.iter().map(|(id, worker)| NodeStatus {
@@ -231,7 +228,7 @@ impl NodeReplies {
             room_bytes: 0,
             written_bytes: 0,
             disk_full: false,
-            kept_for_transactions_bytes: 0,
+            kept_bytes: 0,
             symptom: None,
         });
         nodes.chain(workers).collect()

@@ -19,7 +19,12 @@ impl Status {
             true => "producers are refused",
             false => "its replicas may fall behind, although the others still take records",
         };
-        let advice = match (node.kept_for_transactions_bytes, job) {
+        let advice = match (node.kept_bytes, job) {
+            (kept @ 1.., _) if self.jobs.iter().any(|it| it.is_rescaling) => format!(
+                "it keeps {} for a rescale that moves state, or for open transactions. Let those \
+                 end, or add disk space",
+                ByteSize(kept)
+            ),
             (kept @ 1.., _) => format!(
                 "it keeps {} for the batches of open transactions, so end those, or add disk space",
                 ByteSize(kept)

@@ -98,9 +98,9 @@ pub struct NodeStatus {
     pub written_bytes: u64,
     /// Whether a log node has no room for producers. They are refused if a shard cannot do without it.
     pub disk_full: bool,
-    /// The room that it keeps for open transactions, if only that makes it full. The warnings say the same.
+    /// The room that it keeps for open transactions and rescales, if only that makes it full. The warnings say the same.
     #[serde(skip)]
-    pub kept_for_transactions_bytes: u64,
+    pub kept_bytes: u64,
     /// Why a log node avoids leading, if it does. The warnings say the same.
     #[serde(skip)]
     pub symptom: Option<tagline_log::Symptom>,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use serde::Serialize;
-use tagline_log::NodeId;
+use tagline_log::{NodeId, ShardId};
 
 use super::inputs::span;
 use super::{JobStatus, NodeStatus, ShardStatus, Status, TaskStatus};
@@ -131,12 +131,30 @@ impl Status {
     /// Why the disks cannot take a move of this job's state to other partitions, if they cannot. Nothing can be given up
     /// during a move, so one that filled the disks would never end.
     pub fn lack_of_room_to_move(&self, job: &str) -> Option<String> {
-        let tasks = self.tasks.iter().filter(|it| it.job == job);
-        let by_node = by_node(tasks, &self.shards, |it| Some(bytes_to_move(&it.report)));
+        let by_node = self.bytes_to_move(job);
         let mut nodes = self.nodes.iter().filter(|node| node.up);
         nodes.find_map(|node| {
             lack_of_room_to_move(job, node, by_node.get(&NodeId(node.id))?.iter().sum())
         })
+    }
+
+    /// The room that such a move needs on the replicas of each shard. If the state has not been measured, it may be all
+    /// that the disks hold.
+    pub fn room_to_move(&self, job: &str, is_measured: bool) -> BTreeMap<ShardId, u64> {
+        let by_node = self.bytes_to_move(job);
+        let bytes_on = |id: &NodeId| match is_measured {
+            true => Some(by_node.get(id)?.iter().sum()),
+            false => Some(self.nodes.iter().find(|it| it.id == id.0)?.disk_bytes),
+        };
+        let room = |shard: &ShardStatus| {
+            Some((shard.id, MOVE_FACTOR * shard.replicas.iter().filter_map(bytes_on).max()?))
+        };
+        self.shards.iter().filter_map(room).collect()
+    }
+
+    fn bytes_to_move(&self, job: &str) -> BTreeMap<NodeId, Vec<u64>> {
+        let tasks = self.tasks.iter().filter(|it| it.job == job);
+        by_node(tasks, &self.shards, |it| Some(bytes_to_move(&it.report)))
     }
 
     /// Whether the disks could take such a move even if all that they hold were the job's state.
@@ -231,7 +249,7 @@ pub(super) mod tests {
             room_bytes,
             written_bytes: 0,
             disk_full: room_bytes == 0,
-            kept_for_transactions_bytes: 0,
+            kept_bytes: 0,
             symptom: None,
         }
     }

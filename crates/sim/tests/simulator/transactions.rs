@@ -342,7 +342,7 @@ fn a_node_says_that_it_is_full_once_open_transactions_keep_its_room() {
     fill_disks(&mut stage, id);
     let statuses = |it: &Stage| [0, 1, 2].map(|at| it.node(NODES[at]).map(|node| node.status()));
     let full = statuses(&stage).into_iter().flatten().find(|it| it.disk_full);
-    assert!(full.is_some_and(|it| it.room_bytes == 0 && it.kept_for_transactions_bytes > 0));
+    assert!(full.is_some_and(|it| it.room_bytes == 0 && it.kept_bytes > 0));
     stage.end("a", id, false);
     stage.wait_for("room", |it| statuses(it).iter().flatten().all(|node| !node.disk_full));
 }

@@ -1,9 +1,11 @@
 //! Giving a job another number of tasks: plan its next generation, and watch the controller hand over to that.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use tagline_dataflow::plan::Rescaling;
+use tagline_log::ShardId;
 use tagline_metadata::{Admin, Catalog, Edit, Job, Phase, Rejection};
 
 use super::handover::Handover;
@@ -54,10 +56,15 @@ impl RescaleArgs {
         let counted = if tasks == 1 { "1 task".into() } else { format!("{tasks} tasks") };
         let (rescaling, mut version) = (self.plan(job, definitions, &catalog)?, catalog.version);
         let mut stages = String::new();
-        if let Some(edit) = rescaling.edit {
+        if let Some(mut edit) = rescaling.edit {
             catalog.judge(&edit)?;
             if rescaling.moves_state {
-                check_room_to_move(admin, job).await?;
+                let room = room_to_move(admin, job).await?;
+                if let Edit::RescaleJob { plan, .. } = &mut edit
+                    && catalog.format() >= 23
+                {
+                    plan.kept_bytes = room;
+                }
             }
             stages.extend(rescaling.stages.iter().map(|stage| format!("\n  {stage}")));
             stages.extend(
@@ -122,8 +129,9 @@ async fn cancel(admin: &Admin, job: &Job) -> anyhow::Result<String> {
     Ok(format!("the {noun} is off, and {name} keeps its {} tasks", rescale.from.plan.tasks.len()))
 }
 
-/// Fails if the disks may lack the room to move the job's state. Only its running tasks know how large that is.
-async fn check_room_to_move(admin: &Admin, job: &Job) -> anyhow::Result<()> {
+/// The room that each shard needs to move the job's state, unless the disks may lack that. Only its running tasks know
+/// how large the state is.
+async fn room_to_move(admin: &Admin, job: &Job) -> anyhow::Result<BTreeMap<ShardId, u64>> {
     let name = &job.plan.name;
     let status = admin.status().await;
     if let Some(lack) = status.lack_of_room_to_move(name) {
@@ -137,5 +145,5 @@ async fn check_room_to_move(admin: &Admin, job: &Job) -> anyhow::Result<()> {
         "nothing was changed in {name}, since the disks may lack the room to move its state. {}, so that it can be measured",
         if job.running { "Wait until all of its tasks run" } else { "Resume it first" }
     );
-    Ok(())
+    Ok(status.room_to_move(name, is_measured))
 }

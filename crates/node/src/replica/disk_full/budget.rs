@@ -16,9 +16,9 @@ use crate::replica::Replica;
 const SMALL_PIECE_LEN: usize = 32;
 
 impl Replica {
-    /// The room that open transactions will take when they are published.
-    pub(crate) fn staged_bytes(&self) -> u64 {
-        self.log.state.transactions.staged_bytes()
+    /// See [`ShardState::kept_bytes`].
+    pub(crate) fn kept_bytes(&self) -> u64 {
+        self.log.state.kept_bytes()
     }
 }
 
@@ -33,8 +33,7 @@ pub(crate) fn space_for(
     if takes_room(command, shard) && room.after(weight).space() == DiskSpace::Exhausted {
         return room.space().max(DiskSpace::Critical);
     }
-    // A staged batch is stored again when it is published, so producers may not have the room for that copy.
-    let kept_bytes = command.items().map_or(0, |_| state.transactions.staged_bytes());
+    let kept_bytes = command.items().map_or(0, |_| state.kept_bytes());
     room.space().max(room.after(kept_bytes).space().min(DiskSpace::Low))
 }
 

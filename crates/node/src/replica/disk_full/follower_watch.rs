@@ -129,9 +129,8 @@ impl FollowerWatch {
             let others = followers.iter().filter(|&&it| it != cx.me);
             others.map(|&it| cx.room_of(it)).fold(own, Room::shared_with)
         };
-        let (all, staged_bytes) =
-            (with(&log.state.members.voters), log.state.transactions.staged_bytes());
-        match all.after(cx.tuning.backlog_bytes as u64 + staged_bytes).space() {
+        let (all, kept_bytes) = (with(&log.state.members.voters), log.state.kept_bytes());
+        match all.after(kept_bytes.saturating_add(cx.tuning.backlog_bytes as u64)).space() {
             DiskSpace::Plenty => all,
             _ => with(&self.counted_on(log, cx)),
         }

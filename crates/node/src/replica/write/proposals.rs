@@ -155,7 +155,8 @@ impl Proposer {
         self.reserve_guard.check(operation, room.after(weight).space(), state)?;
         let space = budget::space_for(operation, weight, room, (self.shard, state));
         tick_answers::note_call(&mut self.intake, operation, space, &state.clock);
-        self.group_space = space;
+        // Jobs are to give up no state for room that is only kept.
+        self.group_space = room.space();
         if space == DiskSpace::Plenty {
             self.awaited_input = AwaitedInput::default();
         }

@@ -270,7 +270,7 @@ mod tests {
             written_bytes: 0,
             room_bytes: 0,
             disk_full: id == full,
-            kept_for_transactions_bytes: 0,
+            kept_bytes: 0,
             symptom: None,
         })
     }
