@@ -14,7 +14,7 @@ They are stored as Raft entries before the shard refuses them. Up to 100 KB came
 
 **A wrong turn.** The simulation was once changed to make no payments while a zombie sleeps, and 500 seeds then passed. That only removed the trigger, and was undone.
 
-**Tests.** `a_waking_zombie_does_not_use_up_the_reserve_of_nearly_full_followers`, which was an expected failure, and its neighbours in `sim/tests/simulator/full_disks/reserve.rs`. CI draws fresh seeds of the subject again.
+**Tests.** `a_waking_zombie_does_not_use_up_the_reserve_of_nearly_full_followers`, which was an expected failure, and its neighbours in `sim/tests/simulator/full_disks/reserve.rs`. After the fix none of the 400 seeds from 50000 failed, nor any of 1,000 fresh ones from 3228132319232. So CI draws fresh seeds of the subject again.
 
 **Cost.** A message between nodes has one more byte, or about twenty when a disk is short. Each operation reads its followers' room once more. Producers are refused sooner by as much as is in flight.
 
