@@ -25,6 +25,7 @@ mod lagging;
 mod large_cluster;
 mod lasting_faults;
 mod majorities;
+mod marker_storm;
 mod membership_changes;
 mod moved_partitions;
 mod moves;

@@ -15,6 +15,8 @@ use crate::run::thousands;
 
 /// Long enough for a killed node to be back, and to have caught up, by the next kill.
 const FAILOVER_TIME: Duration = Duration::from_secs(6);
+/// For so long a storm shows its usual latency, before its readers are paused.
+const USUAL_TIME: Duration = Duration::from_secs(3);
 
 /// Measures the log: at light load, then flat out in a steady state, and optionally how selective a read is.
 #[derive(Debug, clap::Args)]
@@ -74,6 +76,9 @@ pub struct BenchMarkers {
     /// Seconds of each run that are left out of its figures; at most half of it
     #[arg(long, default_value_t = 2, value_name = "SECONDS")]
     warmup: u64,
+    /// Stop all readers for so long, from 3 s after the warm-up, so that they have to catch up from the store
+    #[arg(long, default_value = "0s", value_parser = parse_duration, value_name = "TIME")]
+    pause_readers: Duration,
     #[command(flatten)]
     common: Common,
 }
@@ -150,6 +155,7 @@ impl BenchLog {
             slice_bytes: self.bytes as usize,
             shared: None,
             trim: true,
+            readers_pause: Default::default(),
             duration: Duration::from_secs(self.seconds),
             warmup: Duration::from_secs(self.warmup.min(self.seconds / 2)),
             threads,
@@ -231,6 +237,8 @@ impl BenchMarkers {
         let status = cluster.as_ref().map(|cluster| cluster.cli().status()).transpose()?;
         let nodes: Vec<_> =
             status.iter().flat_map(|it| it.nodes_of(Role::Log)).map(|it| it.process()).collect();
+        let warmup = Duration::from_secs(self.warmup.min(self.seconds / 2));
+        let pause_at = warmup + USUAL_TIME;
         let traffic = Traffic {
             writers: self.writers as usize,
             rate: Some(f64::from(self.writers) / self.interval.as_secs_f64().max(1e-6)),
@@ -239,8 +247,9 @@ impl BenchMarkers {
             slice_bytes: self.bytes as usize,
             shared: Some(order),
             trim: true,
+            readers_pause: pause_at..pause_at + self.pause_readers,
             duration: Duration::from_secs(self.seconds),
-            warmup: Duration::from_secs(self.warmup.min(self.seconds / 2)),
+            warmup,
             threads: self.common.threads().min(self.writers as usize),
         };
         let (outcome, (cores, resident_mb)) = std::thread::scope(|scope| {

@@ -7,6 +7,7 @@ mod readers;
 mod selective;
 mod writers;
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Barrier, OnceLock};
 use std::thread;
@@ -40,6 +41,8 @@ pub(crate) struct Traffic {
     pub shared: Option<Order>,
     /// Whether readers trim what they have read, as a job's tasks do.
     pub trim: bool,
+    /// When all readers stand still, as a stopped process would.
+    pub readers_pause: Range<Duration>,
     pub duration: Duration,
     /// Whole seconds at the start that are checked, but left out of the figures.
     pub warmup: Duration,
@@ -56,10 +59,14 @@ pub(crate) struct Outcome {
     pub held: bool,
     /// Records saved a second. It is higher when readers fall behind.
     pub saved_per_second: f64,
+    /// Records saved in each second after the warm-up.
+    pub each_saved: Vec<u64>,
     /// From when a record was due until a reader has its slice.
     #[serde(flatten)]
     pub latency: Summary,
     pub worst_second_p99_ms: f64,
+    /// That of the records which were due in each second after the warm-up.
+    pub each_p99_ms: Vec<f64>,
     /// Slices that were lost, doubled, out of order or garbled.
     pub wrong: u64,
 }
@@ -152,7 +159,7 @@ impl Target {
 
 impl Run<'_> {
     fn play(&self) -> Result<Outcome> {
-        let [saved_per_second, per_second] = thread::scope(|scope| {
+        let ([saved_per_second, per_second], each_saved) = thread::scope(|scope| {
             let threads = 0..self.traffic.threads;
             for nth in threads.clone() {
                 scope.spawn(move || block_on(readers::run(self, nth)));
@@ -172,16 +179,18 @@ impl Run<'_> {
         Ok(Outcome {
             per_second,
             saved_per_second,
+            each_saved,
             held: self.traffic.rate.is_none_or(|rate| per_second >= LEAST_SHARE_OF_RATE * rate),
             latency: latencies.summary(warmup..seconds + 1),
-            worst_second_p99_ms: each_p99.fold(0.0, f64::max),
+            worst_second_p99_ms: each_p99.clone().fold(0.0, f64::max),
+            each_p99_ms: each_p99.collect(),
             wrong: self.wrong.load(Relaxed)
                 + self.read.load(Relaxed).abs_diff(self.written.load(Relaxed)),
         })
     }
 
-    /// Records a second after the warm-up: those saved, and those both saved and read.
-    fn measure_rates(&self) -> [f64; 2] {
+    /// Records a second after the warm-up: those saved, and those both saved and read. Also those saved in each second.
+    fn measure_rates(&self) -> ([f64; 2], Vec<u64>) {
         let started = self.start();
         let sample = |time: Duration| {
             thread::sleep(time.saturating_sub(started.elapsed()));
@@ -189,9 +198,11 @@ impl Run<'_> {
             let saved = self.saved.load(Relaxed);
             (started.elapsed(), [saved, saved.min(read)])
         };
-        let [(from, before), (to, after)] =
-            [self.traffic.warmup, self.traffic.duration].map(sample);
-        [0, 1].map(|nth| (after[nth] - before[nth]) as f64 / (to - from).as_secs_f64())
+        let seconds = self.traffic.warmup.as_secs()..=self.traffic.duration.as_secs();
+        let samples = Vec::from_iter(seconds.map(Duration::from_secs).map(sample));
+        let [(from, before), (to, after)] = [samples[0], samples[samples.len() - 1]];
+        let rate = |nth: usize| (after[nth] - before[nth]) as f64 / (to - from).as_secs_f64();
+        ([0, 1].map(rate), samples.windows(2).map(|pair| pair[1].1[0] - pair[0].1[0]).collect())
     }
 
     /// Readers that are far behind are waited for as long as they advance.

@@ -42,6 +42,9 @@ pub(super) async fn run(run: &Run<'_>, nth: usize) {
 
     let (started, mut latencies, mut next_trim) = (run.start(), Latencies::default(), TRIM_EVERY);
     while !run.is_over.load(Relaxed) {
+        if run.traffic.readers_pause.contains(&started.elapsed()) {
+            std::thread::sleep(run.traffic.readers_pause.end.saturating_sub(started.elapsed()));
+        }
         transport.exchange(&mut session).await;
         let (now, mut read, mut wrong) = (started.elapsed(), 0, 0);
         while let Some(event) = session.poll_event() {

@@ -2,7 +2,9 @@
 //!
 //! A subscriber that is up to date gets slices straight from the entry being applied. One that is
 //! behind, or out of credit, is only a cursor: it holds no memory and delays nobody, and is served
-//! from the store when it has credit again. A tag that gets no slices costs nothing.
+//! [from the store](catching_up) when it has credit again. A tag that gets no slices costs nothing.
+
+mod catching_up;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,14 +14,13 @@ use tagline_log::packed_slices::{PackedEnd, PackedSlices};
 use tagline_log::protocol::{Delivery, EndReason, MAX_WINDOW_BYTES, Response, Subscription};
 use tagline_log::shard::{ShardState, Stored};
 use tagline_log::{Moved, NodeId, ShardId, Slice, Spaces, Stamp, Tag};
-use tagline_store::{Page, ReadFailure, StoreReadId};
+use tagline_store::StoreReadId;
 
+use self::catching_up::Sharers;
 use super::tag_subscribers::TagSubscribers;
 use crate::context::Context;
-use crate::interface::{ClientRequest, ReadPurpose};
+use crate::interface::ClientRequest;
 
-/// How many reads of the store one feed has running.
-const MAX_READS: usize = 16;
 /// How much all subscribers together take of applied entries, between two flushes. Each has a copy
 /// of its own, so those who come after that fall behind, and are served from the store in turn.
 const MAX_GATHERED_BYTES: i64 = 64 << 20;
@@ -36,6 +37,8 @@ pub(crate) struct Subscriptions {
     /// Subscribers that are behind and have credit, in turn.
     hungry: VecDeque<ClientRequest>,
     reads: usize,
+    /// Those of the reads that are for several subscribers.
+    shared_reads: BTreeMap<StoreReadId, Sharers>,
     gathered_bytes: i64,
 }
 
@@ -60,6 +63,8 @@ struct Subscriber {
     nudge: Stamp,
     is_due: bool,
     is_hungry: bool,
+    /// Whether its last read was shared, and took it no further.
+    wants_own_read: bool,
 }
 
 /// What a subscriber has taken of the latest batch.
@@ -84,8 +89,18 @@ enum ReadProgress {
 
 impl Subscriptions {
     pub fn new(shard: ShardId) -> Self {
-        let (subscribers, listeners, due, nudged, hungry) = Default::default();
-        Self { shard, subscribers, listeners, due, nudged, hungry, reads: 0, gathered_bytes: 0 }
+        let (subscribers, listeners, due, nudged, hungry, shared_reads) = Default::default();
+        Self {
+            shard,
+            subscribers,
+            listeners,
+            due,
+            nudged,
+            hungry,
+            reads: 0,
+            shared_reads,
+            gathered_bytes: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -124,6 +139,7 @@ impl Subscriptions {
             nudge: Stamp::ZERO,
             is_due: false,
             is_hungry: false,
+            wants_own_read: false,
         };
         self.subscribers.insert(asker, subscriber);
         self.credit(asker, wish.window_bytes);
@@ -233,38 +249,6 @@ impl Subscriptions {
         }
     }
 
-    pub fn handle_page(
-        &mut self,
-        asker: ClientRequest,
-        ticket: StoreReadId,
-        page: Result<Page, ReadFailure>,
-        cx: &mut Context,
-    ) {
-        self.reads -= 1;
-        let Some(it) = self.subscribers.get_mut(&asker) else { return };
-        let ReadProgress::Reading(awaited, goal) = it.progress else { return };
-        match page {
-            _ if ticket != awaited => {}
-            Err(ReadFailure::Trimmed(tag)) => self.end(asker, EndReason::Trimmed(tag), cx),
-            Err(ReadFailure::Damaged) => self.end(asker, EndReason::Moved(None), cx),
-            Ok(page) => {
-                let bytes = weight(&page.slices);
-                it.credit_bytes -= bytes;
-                cx.replay_allowance_bytes -= if it.leader_only { 0 } else { bytes };
-                it.cursor = it.cursor.max(page.through);
-                it.news.get_or_insert_default().slices.append(page.slices.into_iter().collect());
-                if page.through >= goal {
-                    it.progress = ReadProgress::Live;
-                } else {
-                    it.credit_bytes += it.live_bytes;
-                    it.take_live();
-                    (it.progress, it.live_through) = (ReadProgress::Behind, None);
-                }
-                it.fall_due(asker, &mut self.due);
-            }
-        }
-    }
-
     /// Sends what is due, and starts reads for those who are behind.
     pub fn flush(&mut self, frontier: Stamp, state: &ShardState, cx: &mut Context) {
         self.gathered_bytes = 0;
@@ -292,30 +276,7 @@ impl Subscriptions {
                 self.hungry.push_back(asker);
             }
         }
-        for _ in 0..self.hungry.len() {
-            if self.reads < MAX_READS
-                && let Some(asker) = self.hungry.pop_front()
-            {
-                self.start_read(asker, state, cx);
-            }
-        }
-    }
-
-    fn start_read(&mut self, asker: ClientRequest, state: &ShardState, cx: &mut Context) {
-        let Some(it) = self.subscribers.get_mut(&asker) else { return };
-        if !it.leader_only && cx.replay_allowance_bytes <= 0 {
-            return self.hungry.push_back(asker);
-        }
-        it.is_hungry = false;
-        // If its connection has filled while it waited its turn, it falls due again on relief.
-        if it.progress == ReadProgress::Behind && !cx.is_congested(asker.connection) {
-            let goal = state.last_stamp.min(it.through);
-            let max_bytes = (it.credit_bytes.max(1) as usize).min(cx.tuning.page_bytes);
-            let ticket = cx.store.read(self.shard, it.unread(state).collect(), goal, max_bytes);
-            cx.await_store(ticket, self.shard, ReadPurpose::Page(asker));
-            it.progress = ReadProgress::Reading(ticket, goal);
-            self.reads += 1;
-        }
+        self.start_reads(state, cx);
     }
 }
 
@@ -403,8 +364,4 @@ fn between<'a, 'b>(slices: &'a [Stored<'b>], after: Stamp, through: Stamp) -> &'
     let early = slices.iter().take_while(|slice| slice.mark.stamp <= after).count();
     let late = slices[early..].iter().rev().take_while(|slice| slice.mark.stamp > through).count();
     &slices[early..slices.len() - late]
-}
-
-fn weight(slices: &[Slice]) -> i64 {
-    slices.iter().map(|slice| slice.weight() as i64).sum()
 }
