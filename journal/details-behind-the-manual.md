@@ -35,7 +35,7 @@ A voter that has missed little copies up to 128 MiB at full speed.
 | A node stalls repeatedly, without restarting. | From the second stall, its shards wait 4 s before they transfer leadership back, and then 8, 16 and 32 s. `tagline wait` waits as long. A restart, or 30 s without trouble, resets that. | Find out why it stalls. |
 | A node is degraded: its syncs take over 8 ms or it loses over 0.5% of its packets, and that is three times worse than most of its peers. | It gives up leadership within about a second, and `status` says why. Slow syncs must last for 5 s unless they are also three times the slowest that any healthy peer has lately had. Tasks leave the workers on its machine, after 15 s if the disk is the cause. Whatever the symptom, everything returns once it has been healthy for 10 s, times three for each relapse, up to 810 s. Nothing moves if most nodes are as bad, or while the node writes 64 MiB/s or more, since it is then only busy. | Check its disk or network, or `tagline drain` it. |
 | A node is often paused, by the same measure as a worker. Its own work does not count as a pause. For nodes and workers alike, nor does any wait on a full machine of one or two cores. | It gives up leadership within two seconds, however busy it is, and tasks leave its machine. They return as a worker's do. | Give it more CPU or memory, or `tagline drain` it. |
-| A virtual machine's host withholds 10 points more of the CPU time than its peers' hosts do. For two seconds, its node's syncs are slow as above, or its commits take over 100 ms and three times its peers'. If the host withholds 30%, 6 ms and twice its peers' suffice. | It gives up leadership, and tasks leave its machine. It does not count as healthy while the host withholds 30%. At most a quarter of the nodes that it hears do so. | Look at `steal` in `top`, and `tagline drain` the machine if that stays high. |
+| A virtual machine's host withholds 10 points more of the CPU time than its peers' hosts do. For two seconds, its node's syncs are slow as above, or its commits take over 100 ms and three times its peers'. If the host withholds 45% for ten seconds, 6 ms and twice its peers' suffice. | It gives up leadership, and tasks leave its machine. It does not count as healthy while the host withholds 30%. At most a quarter of the nodes that it and its peers hear do so. | Look at `steal` in `top`, and `tagline drain` the machine if that stays high. |
 | A node's network is slow for any reason, such as a full link, a queue or distance. On most of its links, even the quickest round trips take 25 ms, and three times as long as most of its peers'. | It gives up leadership within two seconds, or seven if it writes 64 MiB/s or more, and tasks leave its machine. They return as after pauses. Nothing moves if half of its peers are degraded already. | Check its network, unless it is meant to be far away. |
 | One node's disk is full. | It transfers leadership to replicas that have free space, until it has some again. | [Free some space](../docs/operations/retention.md#when-a-disk-is-full). |
 | Both copies of a node's manifest are damaged. | It renames its files to `*.aside`, copies its shards from its peers, and deletes those files once the peers are known to have everything. | Nothing is needed, if it is started with `--create` or `--join`. |

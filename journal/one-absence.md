@@ -58,3 +58,18 @@ Every verdict in those three was for CPU time. So the sign for badly starved mac
 - **No verdict for slow syncs at all,** once commits do not wait for the leader's disk. A leader may run only so far ahead of its disk, so one that stays slow must still go.
 - **Handing leads to the replica that leads least.** Nodes would have to tell each other how much they lead, and tasks would no longer follow their leaders, since the controller goes by the order of replicas.
 - **Letting `tagline wait` excuse a node that clients cannot reach.** If a restart caused that, a roll would go on to put every node out of their reach. A hung disk needs no exception, since its replicas are not in sync.
+
+## Fewer tries
+
+Three things made the moves on calm hosts. We found them by reading, and in the simulator's list of verdicts. The race on real machines was not repeated.
+
+| cause | now |
+| --- | --- |
+| The sign for bad starvation began and ended at 30% of the time that a machine asks for. The worst of twelve calm hosts withheld 18 to 26% of all its cores, which is about that much. | It begins at 45%, and must last for 10 s. The machine that led to it lost 41% of all its cores, which is still enough. |
+| A starved node whose host withheld less than 30% was tried again after 10 s, where 0.6.0 waited 120. | It stays out for up to 110 s while its host is to blame, unless a worse peer needs its place. |
+| A node counted only the sick nodes that it hears, and so none of its own rack. One that was out already also came back whenever two others were. | Peers pass on who is out (`node/src/health/neighbourhood.rs`), from format 23 on. A starved node keeps its place. While three or more fill the quarter, a further node goes for syncs of under 100 ms only after 5 s. |
+
+With `--noisy-hosts 100`, seed 1 had 7 verdicts, 46 handovers, 34 moves and four nodes sick at once. It now has 3, 14, 14 and three. Seeds 2 and 3 have 5, 28, 20 and three, and 3, 14, 13 and three.
+The second row alone, with a stricter rule for blamed hosts that we dropped, gave 4, 27, 20 and four. So the test has its first limits again, of 40 handovers and three sick nodes.
+
+The cost is that a machine whose host withholds 30 to 45%, and whose syncs are quick, keeps its work and sets the tail.

@@ -57,6 +57,9 @@ impl Node {
             let lag_ms = (cx.now.wall_ns as i64).wrapping_sub(envelope.wall_ns as i64) / 1_000_000;
             cx.health.round_trips.handle_message(from, lag_ms, envelope.lag_ms);
         }
+        if cx.topology.format() >= 23 {
+            cx.health.neighbourhood.hear(cx.me, from, &vitals);
+        }
         if envelope.losses > 0 {
             cx.health.packet_loss.count(from, 0, envelope.losses.into());
         }

@@ -6,6 +6,7 @@
 use tagline_log::Symptom;
 use tagline_log::pauses::{can_spare_another, is_slow_alone};
 
+use super::neighbourhood::Neighbourhood;
 use super::packet_loss::{LOSSY_PER_MILLE, Loss};
 use super::round_trips::SLOW_ROUND_TRIP_MS;
 use super::{ClientContact, Fitness, Health, HealthReport};
@@ -27,10 +28,15 @@ const CPU_BOUND_SLOW_SYNC_MS: u16 = 100;
 const SLOW_COMMIT_MS: u16 = 100;
 /// The host is blamed for slow syncs or commits if it withholds so much more of the CPU time than the peers' hosts do.
 const STARVED_PERCENT: u16 = 10;
+/// A starved node seems well as soon as it leads nothing. So it stays out for as long as its host withholds this much,
+const STILL_STARVED_PERCENT: u16 = 30;
+/// or for so many periods if its host is merely to blame. Each try moves its tasks twice.
+const STILL_BLAMED_PERIODS: u32 = 1000;
 /// A host that withholds this much sets the tail of every second, although commits take only twice as long as the
-/// peers' do. Such a node seems well as soon as it leads nothing, so it is not tried again meanwhile.
-const BADLY_STARVED_PERCENT: u16 = 30;
+/// peers' do. The worst of a dozen calm hosts withholds nearly as much, and more for some seconds.
+const BADLY_STARVED_PERCENT: u16 = 45;
 const BADLY_STARVED_COMMIT_MS: u16 = 6;
+const NOISY_HOSTS: usize = 3;
 /// What is left of a peer's slow spell after each period. It halves in seven seconds.
 const SPELL_DECAY: f32 = 0.99;
 
@@ -38,6 +44,8 @@ const SPELL_DECAY: f32 = 0.99;
 const PLAIN_PERIODS: u8 = 6;
 /// Of starvation. A burst or a takeover also slows commits.
 const STARVED_PERIODS: u8 = 21;
+/// Of starvation that only doubles commits.
+const BADLY_STARVED_PERIODS: u8 = 100;
 /// Of syncs that are no slower than other nodes' have lately been.
 const SPELL_PERIODS: u8 = 50;
 /// Of slow links. A very busy node's queues may be of a burst, so it waits longer.
@@ -59,13 +67,17 @@ impl Score {
 #[derive(Default)]
 pub(super) struct Evidence {
     starved: Score,
+    badly_starved: Score,
+    /// For how many periods in a row the node has been out for starvation.
+    starved_periods: u32,
     slowest_syncs: Score,
+    slowest_for_long: Score,
     slow_syncs: Score,
     loss: Score,
     lost_clients: Score,
     slow_links: Score,
-    /// Whether the last period gave a reason to give way, other than lost clients or a hang.
-    pub is_slow: bool,
+    /// The last period's reason to give way, other than lost clients or a hang.
+    pub slowness: Option<Symptom>,
     /// Periods in which the node shows no sign, while peers are far worse.
     worse_peers: Score,
     /// The slowest that any peer's syncs have lately been, while that peer was not sick.
@@ -89,12 +101,22 @@ struct Room {
     can_be_spared: bool,
     /// Where machines are slow by turns, whoever takes over gets slower too. So only a few go for that.
     can_be_relieved: bool,
+    /// Whether several nodes have taken all of those places. The rest have slow spells too, which those would have hidden.
+    are_hosts_noisy: bool,
 }
 
 impl Room {
-    fn beside(out: usize, peers: &[HealthReport]) -> Self {
-        let can_be_relieved = can_spare_another(out, peers.len() + 1);
-        Self { can_be_spared: 2 * out < peers.len(), can_be_relieved }
+    /// If `more` nodes are out than its `peers` and theirs say.
+    fn beside(more: usize, peers: &[HealthReport], neighbourhood: &Neighbourhood) -> Self {
+        let (all_out, others) = neighbourhood.count(peers);
+        let out = peers.iter().filter(|peer| peer.is_out()).count();
+        let can_be_spared = 2 * (out + more) < peers.len();
+        let can_be_relieved = can_spare_another(all_out + more, others + 1);
+        Self {
+            are_hosts_noisy: !can_be_relieved && all_out >= NOISY_HOSTS,
+            can_be_spared,
+            can_be_relieved: can_be_relieved && (can_be_spared || out + more == 0),
+        }
     }
 }
 
@@ -107,7 +129,8 @@ impl Health {
         are_own_links_slow: bool,
         peers: &[HealthReport],
     ) -> Option<Symptom> {
-        let (own, known, is_hung) = (self.vitals, self.symptom, self.is_disk_hung());
+        let (own, is_hung) = (self.vitals, self.is_disk_hung());
+        let known = self.hidden_slowness().or(self.symptom);
         let is_worse = |value: u16, floor: u16, vital: fn(&HealthReport) -> u16| {
             is_far_worse(value, median(peers, vital), floor)
         };
@@ -123,10 +146,15 @@ impl Health {
         let was_starved = known == Some(Symptom::StarvedOfCpu);
         let usual_commit_ms = median(peers, |peer| peer.commit_ms);
         let lags = own.commit_ms >= BADLY_STARVED_COMMIT_MS && own.commit_ms / 2 >= usual_commit_ms;
+        let is_still_blamed = is_host_to_blame
+            && self.evidence.starved_periods < STILL_BLAMED_PERIODS
+            && !self.evidence.are_peers_worse();
+        let is_badly_starved =
+            is_host_to_blame && lags && own.withheld_cpu_percent >= BADLY_STARVED_PERCENT;
         let is_starved = is_host_to_blame
             && (has_slow_syncs
                 || is_far_worse(own.commit_ms, usual_commit_ms, SLOW_COMMIT_MS)
-                || own.withheld_cpu_percent >= BADLY_STARVED_PERCENT && (lags || was_starved));
+                || was_starved && own.withheld_cpu_percent >= STILL_STARVED_PERCENT);
         let is_paused = is_slow_alone(own.paused_ms, peers.iter().map(|peer| peer.paused_ms));
         // A few losses may be chance, but they are enough to show that known loss goes on.
         let was_lossy = known == Some(Symptom::LossyLinks);
@@ -156,18 +184,23 @@ impl Health {
         let stands_out =
             is_hung || f32::from(own.sync_ms / TIMES_WORSE as u16) >= seen.peers_spell_ms;
         let is_slowest = seen.slowest_syncs.count(has_slow_syncs && stands_out, disk_periods);
+        let is_slowest_for_long = seen.slowest_for_long.count(is_slowest, SPELL_PERIODS);
         let is_slow_for_long = seen.slow_syncs.count(has_slow_syncs, SPELL_PERIODS);
-        let is_starved_for_long = seen.starved.count(is_starved, STARVED_PERIODS);
+        let is_starved_for_long = seen.starved.count(is_starved, STARVED_PERIODS)
+            | seen.badly_starved.count(is_badly_starved, BADLY_STARVED_PERIODS);
+        let stays_starved = was_starved && (is_starved || is_still_blamed);
+        seen.starved_periods = if was_starved { seen.starved_periods.saturating_add(1) } else { 0 };
         let loses_packets = seen.loss.count(is_lossy, PLAIN_PERIODS) && are_peers_sound;
         let has_lost_clients = seen.lost_clients.count(is_unreachable, PLAIN_PERIODS / 2);
         let is_far = seen.slow_links.count(has_slow_links, link_periods);
 
-        let is_out =
-            |peer: &&HealthReport| peer.fitness == Fitness::Sick && !peer.is_only_unreachable;
-        let out = peers.iter().filter(is_out).count();
-        let Room { can_be_spared, can_be_relieved } = Room::beside(out, peers);
+        let room = |more| Room::beside(more, peers, &self.neighbourhood);
+        let Room { can_be_spared, can_be_relieved, are_hosts_noisy } = room(0);
+        let is_beyond_noise =
+            !are_hosts_noisy || is_stuck || own.sync_ms >= SLOW_COMMIT_MS || is_slowest_for_long;
+        let is_disk_bad = is_slowest && is_beyond_noise;
         let is_in_the_way = !(is_starved || is_paused || has_slow_links)
-            && keeps_a_peer_leading(&own, Room::beside(out + 1, peers), peers);
+            && keeps_a_peer_leading(&own, room(1), peers);
         let should_make_way = !(has_slow_syncs || is_lossy || is_unreachable)
             && (is_in_the_way || is_far_better(&own, peers));
         seen.worse_peers.count(should_make_way, PLAIN_PERIODS);
@@ -179,12 +212,13 @@ impl Health {
         let slow_links = known_links.unwrap_or(Symptom::SlowLinks(own.round_trip_ms));
         let findings = [
             ((is_paused || is_starved_for_long) && can_be_relieved, Symptom::StarvedOfCpu),
-            (is_slowest && can_be_spared || is_slow_for_long && can_be_relieved, slow_syncs),
+            (stays_starved && can_be_spared, Symptom::StarvedOfCpu),
+            (is_disk_bad && can_be_spared || is_slow_for_long && can_be_relieved, slow_syncs),
             (loses_packets && can_be_spared, or_starved(Symptom::LossyLinks)),
             (is_far && can_be_spared, or_starved(slow_links)),
         ];
         let slowness = findings.into_iter().find_map(|(is_found, it)| is_found.then_some(it));
-        seen.is_slow = slowness.is_some();
+        seen.slowness = slowness;
         // A node names one symptom, and slowness must not hide those for which `tagline wait` fails.
         if is_slowest && is_hung {
             Some(Symptom::SlowDisk)

@@ -16,6 +16,7 @@
 mod commit_time;
 mod diagnosis;
 mod load;
+mod neighbourhood;
 mod packet_loss;
 mod pauses;
 mod probation;
@@ -33,6 +34,7 @@ use tagline_store::StoreReadId;
 use self::commit_time::CommitTime;
 use self::diagnosis::Evidence;
 use self::load::Load;
+use self::neighbourhood::Neighbourhood;
 use self::packet_loss::PacketLoss;
 use self::pauses::Pauses;
 use self::probation::Probation;
@@ -102,6 +104,16 @@ pub(crate) struct HealthReport {
     /// Whether it is about to stop, and so must not be handed any lead.
     #[serde(with = "tagline_log::FieldSince::<23>")]
     pub is_stopping: bool,
+    /// See [`Neighbourhood::end_period`].
+    #[serde(with = "tagline_log::FieldSince::<23>")]
+    neighbourhood: (u64, u64),
+}
+
+impl HealthReport {
+    /// Whether it has given way, and commits do not count on it.
+    fn is_out(&self) -> bool {
+        self.fitness == Fitness::Sick && !self.is_only_unreachable
+    }
 }
 
 #[derive(Default)]
@@ -112,6 +124,7 @@ pub(crate) struct Health {
     pub load: Load,
     pub pauses: Pauses,
     pub round_trips: RoundTrips,
+    pub neighbourhood: Neighbourhood,
     pub clients: ClientContact,
     /// The verdict of the [check of its port](crate::port_check).
     pub takes_no_connections: bool,
@@ -128,6 +141,8 @@ pub(crate) struct Health {
     evidence: Evidence,
     /// Set while the node is sick.
     pub symptom: Option<Symptom>,
+    /// The last symptom other than lost clients, and when the absence for that ends.
+    slowness: Option<(Symptom, u64)>,
     /// How often it has fallen sick without a calm in between.
     times_sick: u32,
     sick_until_tick: u64,
@@ -137,6 +152,12 @@ pub(crate) struct Health {
 impl Health {
     pub fn is_sick(&self) -> bool {
         self.symptom.is_some()
+    }
+
+    /// The symptom that it would name, if clients could reach it.
+    pub fn hidden_slowness(&self) -> Option<Symptom> {
+        let is_hidden = self.symptom == Some(Symptom::UnreachableByClients);
+        self.slowness.filter(|_| is_hidden).map(|(symptom, _)| symptom)
     }
 
     /// Whether it is sick, and no use waiting for its disk.
@@ -192,6 +213,7 @@ impl Health {
         self.slow_suspect = links.suspect.filter(|_| sync_ms.is_some());
         self.vitals.commit_ms = self.commit_time.end_period();
         self.vitals.clients = self.clients;
+        self.vitals.neighbourhood = self.neighbourhood.end_period(tick);
 
         let found = self.diagnose(sync_ms, &loss, links.is_own, peers);
         self.conclude(tick, found);
@@ -221,8 +243,12 @@ impl Health {
                 self.probation.begin(tick);
             }
         }
+        self.slowness.take_if(|&mut (_, until_tick)| tick >= until_tick || self.symptom.is_none());
+        if let Some(slowness) = self.evidence.slowness {
+            self.slowness = Some((slowness, self.sick_until_tick));
+        }
         self.vitals.is_only_unreachable =
-            self.symptom == Some(Symptom::UnreachableByClients) && !self.evidence.is_slow;
+            self.symptom == Some(Symptom::UnreachableByClients) && self.evidence.slowness.is_none();
         self.vitals.fitness = match self.symptom {
             Some(_) => Fitness::Sick,
             None if self.probation.lasts_at(tick) => Fitness::OnProbation,

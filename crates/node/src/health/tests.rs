@@ -195,7 +195,7 @@ fn a_badly_starved_node_goes_for_commits_of_twice_its_peers_and_stays_out_while_
         }
         health.is_sick()
     };
-    let scenes = [(55, 12), (55, 7), (25, 12)];
+    let scenes = [(55, 12), (55, 7), (40, 12)];
     assert_eq!(
         scenes.map(|(percent, ms)| is_sick_after_a_minute(percent, ms)),
         [true, false, false]
@@ -215,6 +215,11 @@ fn slow_syncs_do_not_hide_lost_clients_and_no_commit_counts_on_such_a_node() {
     assert_eq!(health.symptom, Some(Symptom::UnreachableByClients));
     assert!(!health.vitals.is_only_unreachable);
     assert_eq!(health.sick_until_tick, 10 * PERIOD_TICKS + 3000);
+    let hidden = [20, 400].map(|period| {
+        health.end_period(period * PERIOD_TICKS, &[peer(ClientContact::Serving); 2]);
+        health.hidden_slowness()
+    });
+    assert_eq!(hidden, [Some(Symptom::SlowDisk), None], "its tasks leave for one absence");
 }
 
 #[test]
@@ -232,4 +237,43 @@ fn a_node_that_has_recovered_makes_way_for_one_paused_or_distant_peer_only_if_th
     assert_eq!([makes_way(distant, 1), makes_way(distant, 3)], [true, false]);
     let paused = HealthReport { paused_ms: 900, ..well };
     assert_eq!([1, 3, 10].map(|others| makes_way(paused, others)), [true, true, false]);
+}
+
+/// After how many periods a node that was found starved is well again, if its host withholds this much from then on.
+fn periods_until_well(withheld_cpu_percent: u16, peers: &[HealthReport]) -> Option<u64> {
+    let mut health = Health::default();
+    health.vitals.withheld_cpu_percent = withheld_cpu_percent;
+    health.conclude(0, Some(Symptom::StarvedOfCpu));
+    (1..=2000).find(|&period| {
+        health.end_period(period * PERIOD_TICKS, peers);
+        !health.is_sick()
+    })
+}
+
+#[test]
+fn a_starved_node_is_not_soon_tried_again_while_its_host_is_to_blame_unless_its_place_is_needed() {
+    let (well, paused) =
+        (HealthReport::default(), HealthReport { paused_ms: 900, ..Default::default() });
+    let periods = [5, 20, 35].map(|percent| periods_until_well(percent, &[well; 8]));
+    assert_eq!(periods, [Some(100), Some(1100), None]);
+    assert_eq!(periods_until_well(20, &[well, paused]), Some(7));
+}
+
+#[test]
+fn nodes_that_only_its_peers_hear_count_toward_the_quarter_that_may_give_way() {
+    // Nodes 0 to 3 are one rack, and hear only the other eight.
+    let periods_until_sick = |out: u64, sync_ms| {
+        let (mut health, peer) =
+            (Health::default(), HealthReport { neighbourhood: (0xF, out), ..Default::default() });
+        (1..=100).find(|&period| {
+            (4..12).for_each(|id| health.neighbourhood.hear(NodeId(0), NodeId(id), &peer));
+            let (start, written) = (Duration::from_secs(period), WriteSeq::MAX);
+            health.sync_time.observe(start, written, WriteSeq::default());
+            health.sync_time.observe(start + Duration::from_millis(sync_ms), written, written);
+            health.end_period(period * PERIOD_TICKS, &[peer; 8]);
+            health.is_sick()
+        })
+    };
+    let scenes = [(0b0110, 30), (0b0111, 30), (0b1110, 30), (0b1110, 200)];
+    assert_eq!(scenes.map(|(out, ms)| periods_until_sick(out, ms)), [6, 6, 55, 6].map(Some));
 }

@@ -52,7 +52,7 @@ impl Ward {
     fn work_until_it_leads(&mut self, does: bool) -> Duration {
         let began = self.stage.now();
         while self.stage.leader(SHARDS[0]).map(|leader| leader == SICK) != Some(does) {
-            assert!(self.stage.now() < began + ms(100_000), "the lead never moved");
+            assert!(self.stage.now() < began + ms(40_000), "the lead never moved");
             self.work_for(ms(10));
         }
         self.stage.now() - began
@@ -91,7 +91,7 @@ impl Ward {
 fn a_node_with_slow_syncs_loses_its_lead_for_as_long_as_they_last_and_longer_each_time() {
     for sync_ms in [10, 50] {
         let mut ward = Ward::new();
-        let absences = [(); 3].map(|()| {
+        for absence_ms in [10_000, 30_000, 90_000] {
             ward.stage.slow_disk(SICK, ms(sync_ms));
             assert!(ward.work_until_it_leads(false) < ms(1000));
             let terms = ward.terms();
@@ -99,10 +99,9 @@ fn a_node_with_slow_syncs_loses_its_lead_for_as_long_as_they_last_and_longer_eac
             assert_eq!(ward.symptoms(), [Some(Symptom::SlowDisk), None, None]);
             assert_eq!(ward.terms(), terms);
             ward.stage.slow_disk(SICK, Duration::ZERO);
-            ward.work_until_it_leads(true)
-        });
-        for (absence, due) in absences.into_iter().zip([10_000, 30_000, 90_000]) {
-            assert!((ms(due)..ms(due + 3000)).contains(&absence), "{absences:?}");
+            ward.work_for(ms(absence_ms));
+            assert_eq!(ward.terms(), terms, "it led again within {absence_ms} ms");
+            assert!(ward.work_until_it_leads(true) < ms(3000));
         }
         ward.stage.finish();
     }
