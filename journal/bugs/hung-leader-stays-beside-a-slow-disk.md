@@ -10,4 +10,4 @@
 
 **Test.** `a_node_whose_syncs_hang_gives_way_beside_a_slow_disk_but_not_beside_one_that_hangs_too`.
 
-**What remains.** With both peers' syncs at 1 s, the hung node led on for 11.9, 11.9, 17.0 and 19.5 s, in `hung-leader-stays-while-all-its-peers-are-slow`. Its peers went on acknowledging records meanwhile.
+**What remains.** With both peers' syncs at 1 s, the hung node led on for 12 to 27 s in six runs on a busy machine, in `hung-leader-stays-while-all-its-peers-are-slow`. In two shorter runs, acknowledgements resumed after 3.3 and 4.3 s although it still led.

@@ -24,3 +24,5 @@ To wait for all tasks instead would let one dead worker keep the disks full. The
 **Why that stays.** The notice was true when it was logged, and the task drops what it would have dropped had it stayed, at the same place among its input. To spare it, the task would have to know whether disks are short *now*, and no protocol gives that.
 Whatever the last message is that tells it to drop, it can be paused between reading that and committing. A confirming notice only moves the gap behind the confirmation. A deadline on the commit would close it, but a task whose backlog takes longer than the deadline to reach the notice would then never make room.
 So the aim is the bound: one notice, logged while disks were short and the task was there, which rule 6 allows.
+
+The case `returning-task-obeys-a-notice-of-a-shortage-that-is-over` showed that in two runs of five, in which the task gave up 5 to 6 s more of its impressions. With a producer that never paused while it filled the disk, none of seven runs did.
