@@ -31,6 +31,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 
 | Page | Decision | What settled it |
 | --- | --- | --- |
+| [crash-notes](crash-notes.md) | A crashed process proves its disk by a note in its machine's memory. | With one rack of three down, any crash stopped shards. |
 | [two-running-formats](two-running-formats.md) | A build opens every release's data, and runs beside only the one before it. | 29 branches kept the faults of format 20 alive. |
 | [disk-identity](disk-identity.md) | Only `tagline init` creates a cluster, and each shard's log names its disks. | Two missed mounts used to lose 200 of 200 acknowledged clicks. |
 | [recovery](recovery.md) | `tagline recover` shows a plan, and acts only on that plan. | No record was lost without warning in 3,000 simulated disasters. |
@@ -114,6 +115,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 
 | Page | Decision | What settled it |
 | --- | --- | --- |
+| [flinks-sink-through-pauses](flinks-sink-through-pauses.md) | Flink's exactly-once sink is run through pauses of single nodes. | Through 100 pauses it lost nothing, and with 0.6.0 it lost 411 records. |
 | [transactions](transactions.md) | A transaction is staged out of sight, decided by one command, and published by a copy. | In Kafka's layout, one open transaction on `clicks` would stop cutoffs for as long as it lasts. |
 | [schema-registry](schema-registry.md) | Schemas are a tag on the control shard, to which any node appends. Ids follow the clock. | Skipping ids at a restore was not enough: a burst overtakes the next restore. |
 | [schema-parsers](schema-parsers.md) | Avro and Protobuf schemas are read by parsers of our own, which go only by what a schema says about bytes. | The libraries refused schemas that Java and protoc take, and one small schema could end a node. |
@@ -151,6 +153,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 
 | Page | Decision | What settled it |
 | --- | --- | --- |
+| [eighty-minutes](eighty-minutes.md) | Billing is run at its default parameters until it archives, and then meets faults. | No earlier run had reached its full state. |
 | [no-mesh](no-mesh.md) | Up to 128 nodes, each leads. Nodes ask a few neighbours, and close unused connections. | Among 100 idle nodes, each had 254 connections, and now has 14. |
 | [detecting-once](detecting-once.md) | A new controller and a new reader build on the timeout that Raft has sat out. | A dark rack's tasks waited for three timeouts in a row. |
 | [rescale-reads](rescale-reads.md) | A rescale's new tasks read from all followers again. | They all read from one, and a busy job's rescale took 14 s instead of 9. |
@@ -229,6 +232,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 
 | Page | Decision | What settled it |
 | --- | --- | --- |
+| [seen-once](seen-once.md) | Faults that one run showed, and that nobody has repeated, are no known issues. | They have no test and no remedy. |
 | [parts-of-large-types](parts-of-large-types.md) | A method belongs to the part whose state it changes. | `Replica` had 284 methods, any of which could touch any field. |
 | [ci-queue](ci-queue.md) | CI is one queue, and its seeds follow from the code. | It took 36 minutes, and one change of timing in seven failed it by chance. |
 | [refused-on-another-machine](refused-on-another-machine.md) | A worker starts at once, queues of calls are long, and CI reports on its machine. | A commit that had passed CI failed it elsewhere. |

@@ -24,3 +24,4 @@ Only the chosen ones were built. The others were weighed by reading the librarie
 
 `crates/schema/src/tests` has the libraries read the same random records under random schemas. Its `fuzz.rs` damages schemas on a stack of 512 KiB, and requires that whatever a library takes is taken too.
 A `.proto` file must give the same table as the library's descriptor of it. `tests/schemas/test_references.py` compares them with protoc and Java's Avro themselves, which [found one fault](bugs/avro-alias-hides-a-type-without-a-namespace.md).
+With `FUZZ_SEEDS`, 20,000,000 Avro schemas, 10,000,000 `.proto` texts and 5,000,000 descriptors took about 20 minutes each under a cap of 1 GB, and found nothing.

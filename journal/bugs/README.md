@@ -30,7 +30,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Late clicks go unbilled under an explicit grace](cut-off-tracker-leaves-clicks-unbilled.md) *(open)*
 - [`job explain` counts a charged click as waiting](explain-counts-a-charged-click-as-waiting.md)
 - [The guide's invoices took in the next month's clicks, and billed some twice after a restore](januarys-invoice-has-februarys-clicks.md)
-- [A link that drops only large packets stalls billing](link-that-drops-large-packets-stalls-billing.md) *(open)*
+- [A link that drops only large packets stalls billing](link-that-drops-large-packets-stalls-billing.md)
 - [Moved clicks outstay a shortened grace](moved-clicks-outstay-a-shortened-grace.md)
 - [A new task gives up state for a shortage that is over](new-task-acts-on-a-shortage-that-is-over.md) *(open)*
 - [One full disk of three makes billing forget its charges](one-full-disk-makes-billing-forget-its-charges.md)
@@ -43,8 +43,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [An impression that is sent again gets a covered refund rejected](resent-impression-gets-a-covered-refund-rejected.md)
 - [`status` said that all adjustments were rejected, where half were](status-miscounts-rejects-after-a-takeover.md)
 - [A takeover during a repartitioning charges impressions twice](takeover-in-a-repartition-charges-twice.md)
-- [Impressions beyond the grace keep the smallest disk full](optional-impressions-keep-the-smallest-disk-full.md) *(open)*
-- [Explanations stop the charges of an old job](explanations-stop-the-charges.md) *(open)*
+- [Impressions beyond the grace keep the smallest disk full](optional-impressions-keep-the-smallest-disk-full.md)
+- [Explanations stop the charges of an old job](explanations-stop-the-charges.md)
 - [A copy of a forgotten impression with a later `ts` is charged again](later-copy-of-a-forgotten-impression-is-charged-again.md) *(open)*
 - [After a longer `attribution`, a later copy of an impression is charged again](longer-attribution-charges-a-later-copy-again.md)
 - [After an upgrade from 0.6.0, impressions within the horizon are refused](upgrade-refuses-impressions-within-the-horizon.md)
@@ -52,6 +52,9 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [Billing reads junk and times without a zone as UTC](times-without-a-zone-are-read-as-utc.md)
 - [The guide to existing topics never closes a window](existing-topics-never-close-a-window.md)
 - [Records in Protobuf cannot be sent again](protobuf-views-cannot-be-sent-again.md)
+- [An old impression that is sent again gets a covered refund rejected](resent-old-impression-gets-a-covered-refund-rejected.md)
+- [An added node could not explain a click](added-node-cannot-explain-a-click.md)
+- [An idle billing job kept the disks busy](idle-billing-job-keeps-the-disks-busy.md)
 
 ## The stream engine
 
@@ -96,7 +99,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [After a shuffle, `Out::watermark` stayed at the minimum unless a timer or a window asked for it.](watermark-never-comes-after-a-shuffle.md)
 - [What went wrong](window-is-written-twice-after-more-partitions.md)
 - [A window over another job's output never closed](window-over-a-jobs-output-never-closes.md)
-- [A quiet partition that has moved is still timed by its old shard](moved-partition-is-timed-by-its-old-shard.md) *(open)*
+- [A quiet partition that has moved is still timed by its old shard](moved-partition-is-timed-by-its-old-shard.md)
+- [A stopped job could miss the last watermark of the job before it](stopped-reader-misses-the-last-announcement.md)
 
 ## SQL
 
@@ -174,6 +178,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A parameter in minutes was read as months](minutes-are-read-as-months.md)
 - [A deleted row of an expiring join returned](deleted-row-of-an-expiring-join-returns.md)
 - [An upgrade split a group whose key had a text from within a ROW](upgrade-splits-a-group-by-a-nested-text.md)
+- [Expiry made a left join delete a live row](expiry-makes-a-left-join-delete-a-live-row.md)
+- [An expired row counted twice beside one that was alike](expired-row-counts-twice-beside-one-that-is-alike.md) *(open)*
 
 ## Upgrading, rescaling and replacing jobs
 
@@ -224,6 +230,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A rollback forgot archived events](rollback-forgets-archived-events.md)
 - [An upgrade changed what an old job's pattern matches](upgrade-changes-a-running-jobs-pattern.md)
 - [A replacement repeats a table's rejects, and takes waiting rows too early](replacement-repeats-rejects-and-hurries-waiting-rows.md) *(open)*
+- [A moved `HAVING` wrote windows that both queries drop](moved-having-writes-windows-that-both-queries-drop.md)
 
 ## Workers, state and lookups
 
@@ -257,6 +264,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A node's copy denied entries that a rescale had left behind](lookup-denies-a-seldom-read-entry-after-a-rescale.md) *(open)*
 - [A repeat within the tolerance was new](repeat-within-the-tolerance-is-new.md)
 - [Under some seeds, the index of state filled its tables unevenly](index-is-uneven-under-some-seeds.md)
+- [A backlog killed each worker in turn](backlog-takes-a-worker-far-over-its-budget.md)
+- [Small events on wide groups took a gigabyte](small-events-on-wide-groups-take-a-gigabyte.md)
 
 ## Postgres sinks
 
@@ -334,6 +343,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [On a full disk, a session could report a batch as refused although it was stored](stored-batch-is-called-refused.md)
 - [A client's line was stored among a job's output](stream-write-goes-on-into-an-output.md)
 - [Writes were acknowledged into a topic that had been deleted](writes-go-to-the-deleted-topic.md)
+- [The advised timeouts stranded Kafka producers](advised-timeouts-strand-a-producer.md)
 
 ## Transactions
 
@@ -350,7 +360,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [KafkaJS could not commit after a change of its coordinator](kafkajs-cannot-commit-after-a-failover.md) *(open)*
 - [A commit returned, and its records were not there](librdkafka-loses-a-transaction-after-an-outage.md)
 - [Lists of transactions took all of a node's memory](lists-of-transactions-take-all-memory.md)
-- [A recovery that lost nothing aborted open transactions](lossless-recovery-aborts-open-transactions.md)
+- [A recovery that lost nothing aborted open transactions](lossless-recovery-aborts-open-transactions.md) *(open)*
 - [One bad record fenced a transactional producer of librdkafka](one-bad-record-fences-a-librdkafka-producer.md)
 - [A Protobuf schema of 9 KB ended a node](one-small-schema-aborts-a-node.md)
 - [One open transaction kept all edits of a shard from being confirmed](open-transaction-blocks-other-edits.md)
@@ -497,8 +507,8 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A shard kept handing its lead to a node that could not win an election](lead-handed-to-a-node-that-cannot-win.md) *(open)*
 - [A group of three stops if one replica is gone and another crashes](one-replica-gone-and-another-crashed.md) *(open)*
 - [A reader stayed with a follower whose disk took 300 ms for every page](reader-stays-on-a-crawling-follower.md) *(open)*
-- [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md) *(open)*
-- [A shard elects no leader while every round trip takes over three seconds (open)](shard-elects-no-leader-over-slow-links.md) *(open)*
+- [A replica that had fallen behind never caught up with a shard of many partitions](replica-never-catches-up.md)
+- [A shard elects no leader while every round trip takes over three seconds (open)](shard-elects-no-leader-over-slow-links.md)
 - [A shard that had never started waited for ever for a dead node that it was once to move to](a-shard-that-never-started-waited-for-a-dead-heir.md)
 - [After a full restart, one shard without a leader put consumers out of their groups](checked-commits-hold-up-heartbeats.md)
 - [A clean restart stopped a shard whose dead replica was being replaced](clean-restart-while-a-shard-heals.md)
@@ -520,15 +530,20 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A follower that its leader could not hear kept its readers waiting for ever](unheard-follower-keeps-its-readers.md)
 - [An upgraded replica's digest differed from its old peers'](upgraded-replica-differs-from-its-old-peers.md)
 - [A writer with a large backlog never followed its move](writer-with-a-backlog-never-follows-its-move.md)
-- [One clean restart stops a group of five that has lost two](five-replicas-stop-while-a-minority-is-down.md) *(open)*
+- [One clean restart stops a group of five that has lost two](five-replicas-stop-while-a-minority-is-down.md)
 - [After a rack's outage, its nodes led nothing for good](node-avoids-leading-for-good-after-an-outage.md)
-- [A node that takes no new connections keeps its leads](node-that-takes-no-connections-keeps-its-leads.md) *(open)*
+- [A node that takes no new connections keeps its leads](node-that-takes-no-connections-keeps-its-leads.md)
 - [A node took its own earlier process for a rival, and stopped its shards](one-death-stops-a-shard-after-two-restarts.md)
 - [A restarted node was sent the same entries again and again](restarted-node-is-sent-the-same-entries-again-and-again.md)
 - [A replica that kept falling behind never ended its backfill](backfill-loses-ground-at-each-snapshot.md)
 - [A commit waited for the leader's own disk](commit-waits-for-the-leaders-own-disk.md)
 - [`tagline wait` passed a node that clients could not reach, if it was also slow](wait-passes-a-node-that-clients-cannot-reach.md)
 - [A disk that had healed kept a node with slow links leading](healed-disk-keeps-a-distant-peer-leading.md)
+- [A marker storm could feed on itself](marker-storm-feeds-on-itself.md)
+- [A copy hardly moved while its hosts were short of CPU](copy-starves-on-a-busy-host.md)
+- [Two crash notes elected a leader that lacked acknowledged records](two-notes-elect-a-leader-without-acknowledged-records.md)
+- [A crash during a start voided the crash note](crash-during-a-start-voids-the-crash-note.md)
+- [`status` did not warn of a rack that holds most of a shard](status-hides-a-rack-that-holds-most-of-a-shard.md)
 
 ## Damaged, lost and mistaken disks
 
@@ -606,6 +621,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A quiet partition held SQL's rows for as long as the backup was old](rows-wait-for-hours-after-a-restore.md)
 - [A backup stalled all producers behind a large commit](backup-stalls-producers-behind-a-large-commit.md)
 - [`up` refused a backup that was restored onto a replaced disk](up-cannot-start-a-restore-on-a-replaced-disk.md)
+- [After a restore, input was still late behind another job or on a new shard](resent-input-is-late-behind-another-job.md)
 
 ## Recovering a stopped shard
 
@@ -640,13 +656,14 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A vouch gave up the only copy later, when its node was silent for a second](vouch-outlasts-its-poll.md)
 - [A vouch got past its check if a returning replica remembered a leader](vouch-passes-for-a-remembered-leader.md)
 - [A node that was drained and asked back elected a laggard on an operator's word](vouched-newcomer-elects-a-laggard.md)
+- [An old folder and its crash note undid a recovery](old-folder-and-its-note-undo-a-recovery.md) *(open)*
 
 ## Full disks
 
 - [A disk with no byte left cannot free what was written since its last cut (open)](full-disk-keeps-what-follows-its-last-cut.md) *(open)*
 - [No leader is elected while the only complete log is on a disk with no byte left (open)](only-complete-log-is-on-a-full-disk.md) *(open)*
 - [After an outage of clicks, full disks refused the one record that would have freed them](silent-clicks-fill-the-disk.md) *(open)*
-- [A waking zombie can use up a full disk's reserve](waking-zombie-uses-up-the-reserve.md) *(open)*
+- [A waking zombie can use up a full disk's reserve](waking-zombie-uses-up-the-reserve.md)
 - [The backlogs of several shards, arriving together, filled a follower's disk, and trims could not commit](backlogs-of-many-shards-fill-a-follower.md)
 - [A backup gave way to a disk that had just been given room](backup-gives-way-to-a-disk-that-has-room.md)
 - [A backup kept one follower's disk full](backup-keeps-a-followers-disk-full.md)
@@ -675,6 +692,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [`tagline up` never got ready, and started no workers, if a full follower had been left behind](up-waits-for-a-full-follower.md)
 - [A trim cannot commit if it needs a wiped follower that has no room for its copy](wiped-follower-has-no-room-for-its-copy.md)
 - [Disks that fill with young state stop billing until an operator acts](young-state-fills-the-disk-for-good.md)
+- [`status` misjudges a full disk](status-misjudges-a-full-disk.md)
 
 ## The controller, commands and deployment
 
@@ -750,7 +768,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A user who may only write a stream could not describe it](writer-cannot-describe-its-stream.md)
 - [Silent connections shut a newcomer out of a secured node](pending-logins-shut-out-a-newcomer.md)
 - [`status` showed an advertiser's total to a user who could only send refunds](status-shows-an-advertisers-total-without-the-right.md)
-- [The console showed a removed user new records as a cut healed](removed-user-reads-as-a-cut-heals.md)
+- [The console showed a removed user new records as a cut healed](removed-user-reads-as-a-cut-heals.md) *(open)*
 
 ## Tests and the simulator
 
