@@ -21,5 +21,6 @@
 So a notice now only removes its own row, and writes nothing.
 
 **The third fix.** If the shown row expired before the one behind it, the sink took that one for written, and so did not write a new row that equalled it.
-From format 23 on it notes such a key (`sql/src/run/newest_rows.rs`), and writes its next row whatever that is. The sink of a table that is given another key had the same fault, if its rows go by event time. To write every row that is added would need no state, but would repeat a row each time that a join renews it.
-The tests are `a_row_that_equals_the_one_behind_an_expired_row_is_written` and the one after it.
+From format 23 on it notes such a key (`sql/src/run/newest_rows.rs`), and writes its next row whatever that is. To write every row that is added would need no state, but would repeat a row each time that a join renews it.
+The test is `a_row_that_equals_the_one_behind_an_expired_row_is_written`.
+The sink of a table that is given another key needs no such note, since its rows expire in the order in which it shows them.

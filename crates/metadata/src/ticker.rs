@@ -194,7 +194,8 @@ impl Clock {
         (self.round.unanswered, self.rounds) = (shards.len(), self.rounds + 1);
         let is_asking = self.awaits_input != Some(false) && catalog.format() >= 23;
         // A job also writes what it had yet to finish at the backup, so its output counts only once it has input itself.
-        let written = Vec::from_iter(input_writers(job, catalog).map(|(space, _)| space));
+        let writers = is_asking.then(|| input_writers(job, catalog)).into_iter().flatten();
+        let written = Vec::from_iter(writers.map(|(space, _)| space));
         let asked =
             Vec::from_iter(inputs().filter(|it| is_asking && !written.contains(&it.space())));
         let spaces =

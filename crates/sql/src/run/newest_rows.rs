@@ -7,6 +7,7 @@ use smol_str::SmolStr;
 use tagline_stream::{ClusterFormat, Out, State, Table};
 
 use super::expiry::Ttl;
+use super::hidden_rows;
 use super::sink::{Shown, Upsert};
 
 /// The first format whose workers have the table of unwritten rows.
@@ -20,9 +21,9 @@ pub(super) struct NewestRows {
 }
 
 impl NewestRows {
-    /// It adds the last annex to the store with the name `host`.
-    pub fn new(state: &mut State<SmolStr>, shown: Shown, host: &str, ttl: Ttl) -> Self {
-        let unwritten = ttl.map(|_| state.annexed_table(host));
+    /// It must be made after the [`HiddenRows`](hidden_rows::HiddenRows), whose last annex it adds.
+    pub fn new(state: &mut State<SmolStr>, shown: Shown, ttl: Ttl) -> Self {
+        let unwritten = ttl.map(|_| state.annexed_table(hidden_rows::NAME));
         Self { shown, unwritten, format: state.cluster_format() }
     }
 

@@ -6,7 +6,6 @@ use tagline_stream::{Out, Process, SortedLists, Stream, Time};
 use super::expiry::{RowExpiry, Ttl, reached, timer_time};
 use super::flow::{Change, Changes};
 use super::input::{Input, by_key};
-use super::newest_rows::NewestRows;
 use super::sink::{Encoder, Shown, Upsert};
 use crate::value::Value;
 
@@ -29,13 +28,16 @@ pub(super) fn show(changes: Input, mut encoder: Encoder, stream: &str, ttl: Ttl)
     changes.key_by(|(key, _)| key.clone()).ahead().process(|state| {
         state.divide_by_key();
         let shown = Shown::new(state, stream, None);
-        let (rows, expiry) = (state.sorted_lists(NAME), RowExpiry::new(state, stream, ttl));
-        Rekeyed { newest: NewestRows::new(state, shown, NAME, ttl), rows, expiry }
+        Rekeyed {
+            shown,
+            rows: state.sorted_lists(NAME),
+            expiry: RowExpiry::new(state, stream, ttl),
+        }
     })
 }
 
 struct Rekeyed {
-    newest: NewestRows,
+    shown: Shown,
     /// Each key's rows, with the last in the log first.
     rows: SortedLists<SmolStr, LoggedRow>,
     expiry: RowExpiry<SmolStr, LoggedRow>,
@@ -54,7 +56,7 @@ impl Rekeyed {
         for (row, count) in expired {
             (0..count).for_each(|_| self.retract(key, &row));
             let last = self.last(key);
-            self.newest.expire_to(key, last.as_ref());
+            self.shown.set(key, last.as_ref());
         }
     }
 }
@@ -69,14 +71,13 @@ impl Process for Rekeyed {
     }
 
     fn prefetch_timer(&mut self, key: &SmolStr) {
-        self.newest.shown.rows.prefetch(key);
+        self.shown.rows.prefetch(key);
     }
 
     fn on_event(&mut self, key: &SmolStr, (_, changes): Self::In, out: &mut Out<'_, Upsert>) {
         let (now, mut may_be_forgotten) = (out.time(), false);
         let expired = self.expiry.expire(key, reached(out));
         self.forget(key, expired);
-        let has_added = changes.iter().any(|it| it.weight > 0);
         for Change { row, weight, .. } in changes {
             if !self.expiry.admit(key, || row.clone(), weight, now) {
                 may_be_forgotten = true;
@@ -87,7 +88,7 @@ impl Process for Rekeyed {
             }
         }
         let last = self.last(key);
-        self.newest.write((key.clone(), last), (has_added, may_be_forgotten), out);
+        self.shown.write((key.clone(), last), may_be_forgotten, out);
     }
 
     fn on_timer(&mut self, key: &SmolStr, out: &mut Out<'_, Upsert>) {

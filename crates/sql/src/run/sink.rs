@@ -13,7 +13,7 @@ use super::calculation::Calculation;
 use super::conversion::Era;
 use super::expiry::{KeyExpiry, RowExpiry, Ttl, reached, timer_time};
 use super::flow::{Change, Changes, EXPIRED, Flow, UNPAIRED};
-use super::hidden_rows::{self, HiddenRows};
+use super::hidden_rows::HiddenRows;
 use super::input::{Input, by_key};
 use super::last_logged;
 use super::newest_rows::NewestRows;
@@ -85,7 +85,7 @@ pub(super) fn write(result: Input, plan: &Plan, formats: Formats, ttl: Ttl) {
                 .process(|state| {
                     state.divide_by_key();
                     let (shown, hidden) = (Shown::new(state, stream, None), HiddenRows::new(state));
-                    let rows = NewestRows::new(state, shown, hidden_rows::NAME, ttl);
+                    let rows = NewestRows::new(state, shown, ttl);
                     Newest { rows, hidden, expiry: RowExpiry::new(state, stream, ttl) }
                 }),
         },

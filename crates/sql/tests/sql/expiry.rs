@@ -519,19 +519,6 @@ fn a_row_that_equals_the_one_behind_an_expired_row_is_written() {
 }
 
 #[test]
-fn so_is_such_a_row_of_a_table_that_is_given_another_key() {
-    let mut job = job("SET 'table.exec.state.ttl' = '1 min'; CREATE TABLE o (k INT PRIMARY KEY, v INT);
-        CREATE TABLE t (id INT PRIMARY KEY, v INT, s BIGINT, ts AS TO_TIMESTAMP_LTZ(s, 0), WATERMARK FOR ts AS ts - INTERVAL '50' SECOND);
-        INSERT INTO o SELECT LEAST(v, 1), v FROM t");
-    // The second row is logged later than the first and expires sooner. The rows of another key move the watermark.
-    for (id, v, s) in [(1, 5, 100), (2, 6, 60), (3, 0, 190), (4, 0, 191), (5, 5, 150)] {
-        job.set_log_time(1_000_000 + id);
-        job.send("t", &id.to_string(), &serde_json::json!({"id": id, "v": v, "s": s}));
-    }
-    assert_eq!(contents(job.take_records("o")), [r#"{"k":0,"v":0}"#, r#"{"k":1,"v":5}"#]);
-}
-
-#[test]
 fn both_sides_of_a_busy_key_can_expire_at_once() {
     let query = "SELECT keyed.k, u.v FROM keyed JOIN u ON keyed.v = u.k";
     let both = (0..40).flat_map(|it| [(0, "keyed", it, 7), (0, "u", 7, it)]);

@@ -187,10 +187,14 @@ impl AnnouncementSender {
 
     /// Says that an input of the task is announced.
     pub fn start_relaying(&mut self) {
-        self.is_silent = false;
+        // Such a row was kept only for partitions that are never written, and says nothing of the others.
+        let has_stray_row = std::mem::take(&mut self.is_silent) && self.unwritten_from.is_none();
         if let Measure::Age { unwitnessed, .. } =
             self.next_measure.as_mut().unwrap_or(&mut self.measure)
         {
+            if has_stray_row {
+                *unwitnessed = Unwitnessed::default();
+            }
             unwitnessed.is_relayed = true;
         }
     }
