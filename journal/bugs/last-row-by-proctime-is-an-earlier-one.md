@@ -63,3 +63,6 @@ Each shard catches up by itself, so this order would trade a fault that takes wr
 So the fact must be stored with each record, beside its logged time, and be passed on to new shards. That changes the store's format, backups and the protocol, besides every row that is ranked or upserted.
 
 **Tests.** The four tests of a partition's order in `sql/tests/sql/ties.rs` failed before. The last test there is expected to fail.
+
+**A lead, not built.** Stamps were turned down because any reader could push them. They now [stay within two seconds](../../docs/architecture/time.md#stamps) of right clocks, so a stamp that is minutes ahead of its logged time shows a setback, a restore or a recovery.
+A row could carry that lead in the spare bits of its hidden partition, and replace any row without one whose time lies between its own and its stamp. That would serve upserts and top-N, but not rows that can be retracted, and sources would have to hand the stamp to their decoders.

@@ -125,6 +125,8 @@ enum End {
     Latest,
     Sums,
     Windows,
+    /// By event time, which only an idle timeout moves. All rows are in one window.
+    IdleWindows,
 }
 
 impl End {
@@ -139,14 +141,28 @@ impl End {
             ),
             Self::Latest => ("latest", format!("SELECT k, n FROM ({from})")),
             Self::Sums => ("latest", format!("SELECT k, SUM(n) FROM ({from}) GROUP BY k")),
-            Self::Windows => (
-                "sums",
-                format!(
-                    "WITH stacked AS ({from}) SELECT k, SUM(n) FROM TUMBLE(TABLE stacked, DESCRIPTOR(arrival), INTERVAL '1' SECOND)
+            Self::Windows | Self::IdleWindows => {
+                let time = if let Self::Windows = self { "arrival" } else { "ts" };
+                let query = format!(
+                    "WITH stacked AS ({from}) SELECT k, SUM(n) FROM TUMBLE(TABLE stacked, DESCRIPTOR({time}), INTERVAL '1' SECOND)
                      GROUP BY k, window_start, window_end"
-                ),
-            ),
+                );
+                ("sums", query)
+            }
         }
+    }
+
+    fn tables(self, way: Way) -> String {
+        // The pauses make rows late for the job that is replaced, and must not for its successor.
+        let seconds = if let Way::Reprocessed = way { 1 } else { 5 };
+        let end = match self {
+            Self::Windows => ")".into(),
+            Self::IdleWindows => format!(
+                ", WATERMARK FOR ts AS ts) WITH ('scan.watermark.idle-timeout' = '{seconds}s')"
+            ),
+            _ => return TABLES.into(),
+        };
+        TABLES.replace(", WATERMARK FOR ts AS ts)", &end)
     }
 
     fn apply(self, records: &[Record]) -> Vec<String> {
@@ -156,7 +172,7 @@ impl End {
             match self {
                 Self::Priced => _ = values.insert((n, 0), cents),
                 Self::Latest => _ = values.insert((k, 0), n),
-                Self::Sums => *values.entry((k, 0)).or_default() += n,
+                Self::Sums | Self::IdleWindows => *values.entry((k, 0)).or_default() += n,
                 Self::Windows => *values.entry((k, cents / 10)).or_default() += n,
             }
         }
@@ -211,32 +227,29 @@ impl Way {
 #[test]
 fn a_row_gets_the_price_of_its_record_and_the_last_record_of_a_key_counts() {
     use Step::*;
-    let mut windowed = 0;
-    for seed in 0..std::env::var("STACKED_SEEDS").map_or(72, |it| it.parse().unwrap()) {
+    let ends = [End::Priced, End::Latest, End::Sums, End::Windows, End::IdleWindows];
+    let mut counts = ends.map(|_| 0);
+    for seed in 0..std::env::var("STACKED_SEEDS").map_or(120, |it| it.parse().unwrap()) {
         let mut rng = SmallRng::seed_from_u64(seed);
         let all = [Filter, Unnest, FirstTwo, Deduplication, Over, Lookup];
-        let steps = Vec::from_iter((0..=seed / 6 % 3).map(|_| all[rng.random_range(0..all.len())]));
+        let steps = Vec::from_iter((0..=seed % 3).map(|_| all[rng.random_range(0..all.len())]));
         let from = steps.iter().fold("SELECT * FROM t".into(), |it: String, by| by.around(&it));
-        let ends = [End::Priced, End::Latest, End::Sums, End::Priced, End::Latest, End::Windows];
-        let end = ends[seed as usize % ends.len()];
-        let (output, query) = end.around(&from);
-        let mut sql = format!("{TABLES} INSERT INTO {output} {query}");
-        if let End::Windows = end {
-            sql = sql.replace(", WATERMARK FOR ts AS ts", "");
-            // The rows of some operators have no time.
-            if refusal(&sql).is_some_and(|it| it.contains("is not the time of these rows")) {
-                continue;
-            }
-            windowed += 1;
+        let at = [0, 1, 0, 1, 2, 3, 4, 4][seed as usize % 8];
+        let (end, (output, query)) = (ends[at], ends[at].around(&from));
+        let sql = |way| format!("{} INSERT INTO {output} {query}", end.tables(way));
+        // The rows of some operators have no time, and others cannot go together with a watermark.
+        if matches!(end, End::Windows | End::IdleWindows) && refusal(&sql(Way::Live)).is_some() {
+            continue;
         }
+        counts[at] += 1;
         let other_tasks = Way::WithTasks(rng.random_range(1..6));
         for way in [Way::Live, Way::Backlog, Way::Reprocessed, other_tasks] {
-            let (rows, records) = way.run(&sql, output, seed);
+            let (rows, records) = way.run(&sql(way), output, seed);
             let kept = steps.iter().fold(records, |records, it| it.apply(records));
             assert_eq!(rows, end.apply(&kept), "seed {seed}: {steps:?} into {end:?}, {way:?}");
         }
     }
-    assert!(windowed > 2, "only {windowed} queries had windows");
+    assert!(counts.iter().all(|&it| it > 2), "{counts:?} queries were accepted");
 }
 
 fn firsts() -> String {
