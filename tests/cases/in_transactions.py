@@ -8,7 +8,8 @@ from typing import Any
 
 from confluent_kafka import KafkaException, Producer
 
-RECORDS_PER_TRANSACTION = 1000
+# With far fewer, some cases write too slowly to fill their disks.
+RECORDS_PER_TRANSACTION = 20_000
 
 
 def produce(addresses: str, records: Iterable[tuple[str, Any, Any]], seconds: float) -> list[Any]:
