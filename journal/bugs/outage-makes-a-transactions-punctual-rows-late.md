@@ -24,3 +24,12 @@ To hold watermarks for every open transaction would delay windows by each produc
 overdue transactions have written stay open. Tasks take records that have a hold one by one. Each replica looks through its open transactions once a second.
 
 **What is left.** While only the coordinator's shard is down, the partition's shard cannot tell that from a slow producer until the timeout has passed. So the lateness must cover the timeout, and not just the transaction's usual length.
+
+**A job behind another is not covered,** as a test of the fix found: with a filter in front, all 50 rows were still late ([the case](../../tests/cases/outage-makes-a-transactions-rows-late-behind-another-job)). The first job passes on the other producer's record, and its output has no hold.
+A job that announces its watermark should be safe, since that is held. One that writes before a shuffle, or announces its age, is not. These were weighed, and none was built.
+
+| option | verdict |
+| --- | --- |
+| The reader's ticks get the holds of the first job's inputs. | The plain record can come before the first such tick, and the hold ends before the first job has passed the transaction's rows on. |
+| The first job marks such batches as announced, so that they move no watermark. | Nothing would close the windows after an abort, and a relaying reader would begin to announce. |
+| **A marker names the longest hold of the input that it stems from, and the shard gives that to its slices.** | This should be built. It needs a field in `Append`, a way for the reader to learn that the hold is over, and a job that announces its age must hold that back too. |
