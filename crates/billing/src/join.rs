@@ -296,7 +296,7 @@ impl<V: Version> Join<V> {
         let dropped = self.held.floor().max(self.old_floors.greatest());
         let refused =
             self.forgotten_through().map_or(Time::MIN, |it| it.min(self.latest_dropped()));
-        dropped.saturating_sub(self.expiry_offset).max(refused)
+        dropped.saturating_sub(self.expiry_offset).max(refused).max(self.unguarded_through())
     }
 
     /// Rule 1: the times of the clicks that match an impression with this expiry.
@@ -417,6 +417,7 @@ impl<V: Version> Process for Join<V> {
     fn on_shortage(&mut self, shortage: &mut Shortage) {
         if let Some(room) = &self.room {
             room.give_up(shortage, &mut self.charges, &mut self.held, &mut self.deadlines);
+            self.cover_unguarded();
         }
     }
 

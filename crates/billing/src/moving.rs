@@ -7,7 +7,7 @@ use tagline_stream::{Archived, Drained, Keys, Movable, Once, Out, Packed, Placem
 use crate::events::Id;
 use crate::held::{Held, pack};
 use crate::join::{ChargedBy, Join};
-use crate::old_floors::UPPER_FLOOR_KEY;
+use crate::old_floors::{UNGUARDED_KEY, UPPER_FLOOR_KEY};
 use crate::outcomes::{Outcome, Reason};
 use crate::version::Version;
 use crate::waiting_clicks::Waiting;
@@ -24,7 +24,7 @@ pub enum Entry<C> {
         id: Id,
         click: Waiting,
     },
-    /// `partition` is a key of [`OldFloors`](crate::old_floors::OldFloors), or [`UPPER_FLOOR_KEY`].
+    /// `partition` is a key of [`OldFloors`](crate::old_floors::OldFloors), [`UPPER_FLOOR_KEY`] or [`UNGUARDED_KEY`].
     Floor {
         partition: u32,
         floor: Time,
@@ -107,7 +107,10 @@ impl<V: Version> Movable for Join<V> {
         let floors = forgotten.map(|forgotten| Entry::Floors { dropped, forgotten });
         let upper = self.charges.as_ref().map(Once::upper_floor).filter(|&it| Some(it) > forgotten);
         let upper = upper.map(|floor| Entry::Floor { partition: UPPER_FLOOR_KEY, floor });
-        old.chain(upper).chain(floors).map(Into::into).collect()
+        let unguarded =
+            self.charges.as_ref().map(Once::unguarded_through).filter(|&it| Some(it) > forgotten);
+        let unguarded = unguarded.map(|floor| Entry::Floor { partition: UNGUARDED_KEY, floor });
+        old.chain(upper).chain(unguarded).chain(floors).map(Into::into).collect()
     }
 
     fn on_entry(&mut self, entry: V::Entry, logged: Time) {
@@ -135,6 +138,9 @@ impl<V: Version> Movable for Join<V> {
             }
             Entry::Floor { partition: UPPER_FLOOR_KEY, floor } => {
                 self.charges.iter_mut().for_each(|it| it.raise_upper_floor(floor));
+            }
+            Entry::Floor { partition: UNGUARDED_KEY, floor } => {
+                self.charges.iter_mut().for_each(|it| it.raise_unguarded(floor));
             }
             Entry::Floor { partition, floor } => self.old_floors.raise(partition, floor, logged),
             Entry::Charges { id, times } => {

@@ -16,6 +16,8 @@ const ANY_KEY: u32 = u32::MAX;
 const FIRST_MOVE_KEY: u32 = u32::MAX - 1;
 /// No subject has this key. From format 23 on, a move sends the upper floor of the charges under it.
 pub const UPPER_FLOOR_KEY: u32 = u32::MAX - 2;
+/// The same for how far impressions are refused because charges were dropped with their margin.
+pub const UNGUARDED_KEY: u32 = u32::MAX - 3;
 
 /// What an entry is about. It is stored and sent as a `u32`, since those types are part of the job's shape.
 #[derive(Clone, Copy)]

@@ -9,8 +9,8 @@ use tagline_stream::{Data, Expiring, Once, Packed, Shed, Shortage};
 use crate::grace::Grace;
 use crate::join::ChargedBy;
 
-/// A changelog has this much slack, so to drop less would make no room.
-const LEAST_USEFUL_BYTES: u64 = 256 << 10;
+/// To drop the latest charges costs all impressions of the next `attribution + skew`, so it is not done for less room than this.
+const LEAST_USEFUL_BYTES: u64 = 2 << 20;
 
 /// The order in which the join gives up its state.
 pub struct RoomPolicy {

@@ -152,11 +152,11 @@ fn under_shorten_no_impression_is_refused_that_is_later_than_every_forgotten_cha
 /// Fills the state with charges, all of one moment, and has full disks cost whatever they can.
 fn after_shortening_many_charges() -> Exchange {
     let mut exchange = exchange("shorten");
-    for id in (0..5_000).map(|it| format!("{it:0400}")) {
+    for id in (0..15_000).map(|it| format!("{it:0400}")) {
         exchange.show(&id, START);
         exchange.click(&id, START);
     }
-    assert_eq!(exchange.job.take_records("charges").len(), 5_000);
+    assert_eq!(exchange.job.take_records("charges").len(), 15_000);
     exchange.pass(SECOND);
     notify(&mut exchange, Full, 50);
     exchange
@@ -167,14 +167,28 @@ fn under_shorten_even_the_latest_charges_go_if_they_are_what_takes_the_room() {
     let mut exchange = after_shortening_many_charges();
     assert!(exchange.job.changelog_bytes() < 100_000, "{}", exchange.job.changelog_bytes());
     assert_eq!(exchange.pair(&format!("{:0400}", 1), START), "expired");
-    assert_eq!(exchange.pair("new", START + 1), "charged");
+    assert_eq!(exchange.pair("new", START + 25 * SECOND + 1), "charged");
 }
 
 #[test]
-#[should_panic(expected = "it was charged again")]
-fn known_issue_a_later_copy_is_charged_again_once_not_even_the_latest_charges_have_fitted() {
-    let outcome = after_shortening_many_charges().pair(&format!("{:0400}", 1), START + 1);
-    assert!(outcome != "charged", "it was charged again");
+fn whatever_may_be_a_copy_of_one_of_those_is_refused_also_after_a_move() {
+    let mut exchange = after_shortening_many_charges();
+    for partitions in [2, 5] {
+        exchange.job.crash();
+        for (id, later_by) in [(1, 1), (2, 5 * SECOND), (3, 25 * SECOND)] {
+            assert_eq!(exchange.pair(&format!("{id:0400}"), START + later_by), "expired");
+        }
+        let spec = RescaleSpec { input_partitions: Some(partitions), ..RescaleSpec::default() };
+        exchange.job.rescale_with(&spec).unwrap();
+        exchange.job.run();
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sound impression was refused")]
+fn known_issue_new_impressions_are_refused_with_those_copies() {
+    let outcome = after_shortening_many_charges().pair("new", START + 1);
+    assert!(outcome == "charged", "a sound impression was refused");
 }
 
 #[test]

@@ -96,6 +96,20 @@ impl<K: Data, V: Data> Expiring<K, V> {
         self.floor.iter().for_each(|it| it.borrow_mut().raise_upper(floor));
     }
 
+    /// See [`Floor::unguarded`].
+    pub(crate) fn unguarded(&self) -> Time {
+        self.floor.as_ref().map_or(Time::MIN, |it| it.borrow_mut().unguarded())
+    }
+
+    pub(crate) fn raise_unguarded(&mut self, time: Time) {
+        self.floor.iter().for_each(|it| it.borrow_mut().raise_unguarded(time));
+    }
+
+    /// The length of its margin, whether or not that is allowed yet.
+    pub(crate) fn margin(&self) -> Time {
+        self.floor.iter().find_map(|it| Some(it.borrow().margin.as_ref()?.length)).unwrap_or(0)
+    }
+
     /// Whether the key has an entry that is held for its age, in the index or with one of these expiries in the archive.
     pub(crate) fn has_young<Q>(&mut self, key: &Q, expiries: RangeInclusive<Time>) -> bool
     where

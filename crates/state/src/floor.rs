@@ -25,6 +25,8 @@ pub type OfferKey = (Time, bool);
 
 /// Where the [upper floor](Floor::upper) is kept. No period ends then, so it never falls due.
 const UPPER_KEY: OfferKey = (Time::MAX, false);
+/// The same for [how far a margin is missing](Floor::unguarded).
+const UNGUARDED_KEY: OfferKey = (Time::MAX - 1, false);
 
 /// How far a floor stays below the offers that it has taken.
 pub(crate) struct Margin {
@@ -103,6 +105,15 @@ impl Floor {
         self.add(UPPER_KEY, Offer { expiry, excess: 0 });
     }
 
+    /// The latest time that is within the margin of an entry which was dropped without one.
+    pub(crate) fn unguarded(&mut self) -> Time {
+        self.offers.get(&UNGUARDED_KEY).map_or(Time::MIN, |it| it.expiry)
+    }
+
+    pub(crate) fn raise_unguarded(&mut self, expiry: Time) {
+        self.add(UNGUARDED_KEY, Offer { expiry, excess: 0 });
+    }
+
     /// Notes an entry that may raise the floor to its expiry, but not above `cap`.
     #[inline]
     pub fn offer(&mut self, born: Time, expiry: Time, cap: Time) {
@@ -145,7 +156,7 @@ impl Floor {
         let (least_age, mut moves) = (self.arena.borrow().least_age(), Vec::new());
         self.offers.for_each(|key, &offer| {
             let end = period_end(key.0, now, least_age);
-            moves.extend((end != key.0 && key != UPPER_KEY).then_some((key, end, offer)));
+            moves.extend((end != key.0 && key < UNGUARDED_KEY).then_some((key, end, offer)));
         });
         moves.iter().for_each(|(key, ..)| _ = self.offers.remove(key));
         moves.into_iter().for_each(|(key, end, offer)| self.add((end, key.1), offer));
@@ -207,7 +218,7 @@ impl Shed for Floor {
     fn oldest_birth(&mut self, scope: ShedScope) -> Option<Time> {
         let (watermark, mut births) = (self.watermark_for(scope), Vec::new());
         self.offers.for_each(|key, it| {
-            births.extend((it.expiry < watermark && key != UPPER_KEY).then_some(key.0))
+            births.extend((it.expiry < watermark && key < UNGUARDED_KEY).then_some(key.0))
         });
         births.into_iter().min()
     }

@@ -99,8 +99,23 @@ impl<K: Data, N: Data + Default + PartialEq> Once<K, N> {
     #[doc(hidden)]
     pub fn give_up_margin(&mut self) -> bool {
         let (floor, upper) = (self.floor(), self.upper_floor());
-        self.raise_floor(upper);
+        if upper > floor {
+            self.raise_floor(upper);
+            self.raise_unguarded(upper.saturating_add(self.times.margin()));
+        }
         upper > floor
+    }
+
+    /// An unknown event up to this time may repeat one that was [given up with the margin](Once::give_up_margin).
+    #[doc(hidden)]
+    pub fn unguarded_through(&self) -> Time {
+        self.times.unguarded()
+    }
+
+    /// Passes that on when state moves.
+    #[doc(hidden)]
+    pub fn raise_unguarded(&mut self, time: Time) {
+        self.times.raise_unguarded(time);
     }
 
     /// Whether an event that [`Once::check_within`] has seen may still be within the horizon.

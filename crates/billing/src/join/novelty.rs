@@ -42,6 +42,20 @@ impl<V: Version> Join<V> {
         self.charges.as_ref().filter(|it| it.floor() >= NONE_FORGOTTEN).map(Once::upper_floor)
     }
 
+    /// The latest `ts` of an impression that may be a copy of one whose charge `when-full=shorten` has dropped with the margin.
+    /// Nothing tells such a copy from a new impression, so all are refused.
+    pub(super) fn unguarded_through(&self) -> Time {
+        self.charges.as_ref().map_or(Time::MIN, Once::unguarded_through)
+    }
+
+    /// Has the floor of impressions cover the charges that were dropped with the margin, so that [`Join::novelty`] does
+    /// not pass over a copy of one.
+    pub(super) fn cover_unguarded(&mut self) {
+        if let Some(last) = self.unguarded_through().checked_sub_unsigned(self.tolerance()) {
+            self.held.raise_floor(self.expiry(last));
+        }
+    }
+
     /// Judges an impression that repeats no young one. `old` is the expiry of an old one with its id, if the index has one.
     #[inline]
     pub(super) fn novelty(
@@ -59,12 +73,13 @@ impl<V: Version> Join<V> {
         // Had it come before, the index would still have it.
         let is_first = ts > self.latest_dropped() && Some(self.expiry(ts)) > old;
         let is_too_old = !is_first && self.forgotten_through().is_none_or(|it| ts <= it);
+        let is_unguarded = ts <= self.unguarded_through();
         let tolerance = self.tolerance();
         let is_seen = self.charges.as_mut().is_some_and(|charges| {
             charges.check_within(key, ts, tolerance) == Novelty::Seen
                 && (!is_too_old || charges.is_within_horizon(key, ts, tolerance))
         });
-        match (is_seen, is_too_old) {
+        match (is_seen, is_too_old || is_unguarded) {
             (true, _) => Novelty::Seen,
             (false, true) => Novelty::TooOld,
             (false, false) if self.has_charged_original(key, ts) => Novelty::Seen,
