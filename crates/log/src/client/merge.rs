@@ -316,6 +316,7 @@ impl Merge {
             let ready = inlet.queue.partition_point(|slice| slice.mark.stamp <= limit);
             let bytes = inlet.queue.range(..ready).map(Slice::weight).sum();
             inlet.window.note_taken(tick, bytes, window_limit);
+            self.holding.dequeued_bytes += bytes;
             if slices.is_empty() && ready == inlet.queue.len() {
                 slices = std::mem::take(&mut inlet.queue).into();
             } else {

@@ -46,6 +46,8 @@ struct Turn {
 pub(super) struct Holding {
     /// What has come, and has not been taken.
     queued_bytes: usize,
+    /// The part of that which a take is removing. It may drop some, such as the ticks of a shard that a tag has left.
+    pub dequeued_bytes: usize,
     /// The last batch. Its reader has finished with it when it comes for the next.
     lent_bytes: usize,
     /// How much of those two must be finished before its turn is over.
@@ -101,9 +103,11 @@ impl ReadTurns {
         !self.line.is_empty()
     }
 
-    /// Notes that a reader has come for more, and has been given so much.
-    pub fn note_take(&mut self, holding: &mut Holding, tick: u64, bytes: usize) {
-        let finished = std::mem::replace(&mut holding.lent_bytes, bytes);
+    /// Notes that a reader has come for more, and whether it has been given a batch.
+    pub fn note_take(&mut self, holding: &mut Holding, tick: u64, has_batch: bool) {
+        let bytes = std::mem::take(&mut holding.dequeued_bytes);
+        let lent_bytes = if has_batch { bytes } else { 0 };
+        let finished = std::mem::replace(&mut holding.lent_bytes, lent_bytes) + bytes - lent_bytes;
         self.held_bytes -= finished;
         holding.turn_bytes = holding.turn_bytes.saturating_sub(finished);
         (holding.queued_bytes, holding.progress_tick) = (holding.queued_bytes - bytes, tick);

@@ -31,11 +31,10 @@ impl Session {
     pub fn take(&mut self, read: ReadKey) -> Result<Option<Batch>, ReadError> {
         let Some(merge) = self.reads.get_mut(&read) else { return Ok(None) };
         let taken = merge.take(self.ticks, self.read_turns.window_limit());
-        let mut bytes = 0;
-        for slice in taken.iter().flatten().flat_map(|batch| &batch.slices) {
-            (self.seen, bytes) = (self.seen.max(slice.mark.stamp), bytes + slice.weight());
+        if let Ok(Some(batch)) = &taken {
+            self.seen = batch.slices.iter().fold(self.seen, |seen, it| seen.max(it.mark.stamp));
         }
-        self.read_turns.note_take(&mut merge.holding, self.ticks, bytes);
+        self.read_turns.note_take(&mut merge.holding, self.ticks, matches!(taken, Ok(Some(_))));
         if matches!(taken, Err(_) | Ok(Some(Batch { ended: true, .. }))) {
             self.close_read(read);
             return taken;

@@ -177,3 +177,23 @@ fn every_slice_comes_once_and_in_order_whatever_the_allowance_and_the_faults() {
         assert_eq!((it.session.unread_bytes(), it.session.read_turns.inlets), (0, 0));
     }
 }
+
+#[test]
+fn the_ticks_of_a_former_home_count_for_nothing_once_a_take_has_dropped_them() {
+    let mut it = Backlog::new(MIB, (0, 2), Order::Ahead, |_| 0);
+    let (shard, tag) = (ShardId(2), Tag::ticks(1));
+    let tags = [Tag::local(shard, 1, 0), tag];
+    let read = it.session.read(ReadSpec { order: Order::Ahead, ..ReadSpec::new(tags) });
+    it.slices = 0;
+    it.exchange();
+    let (&id, _) = it.subscriptions.iter().find(|it| it.1.0.shard == shard).unwrap();
+    let mark = SliceMeta { stamp: Stamp(1), count: 1, ..Default::default() };
+    let slices =
+        [Slice { tag, shard, mark, data: Bytes::from_static(b"tick") }].into_iter().collect();
+    let moves = vec![crate::Moved { tag: tags[0], to: ShardId(1), stamp: Stamp::ZERO }];
+    let delivery = Delivery { slices, moves, frontier: Stamp(1), ..Delivery::default() };
+    it.session.handle_response(NODE, Response::Deliver(id, delivery));
+    assert!(it.session.unread_bytes() > 0);
+    assert_eq!(it.session.take(read), Ok(None));
+    assert_eq!(it.session.unread_bytes(), 0);
+}
