@@ -8,7 +8,7 @@
 //! greeted in earnest by just one way. And a node that has only now started or woken answers the probe
 //! too, so the direct call gets a last chance first.
 //!
-//! If a client's connections keep falling silent after their greetings, each way must also [carry large packets](super::link_test).
+//! If a client's connections keep falling silent after their greetings, each way must also carry large packets.
 //!
 //! A relayed connection ends once the target answers directly again. Its owner then calls afresh.
 
