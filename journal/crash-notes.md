@@ -30,7 +30,7 @@ They were compared by argument, and only the last was built.
 | The machine is restored with its memory, and the process is then killed. | The note has its running time, and a peer's answer says how long it heard that incarnation run. This field is why notes wait for format 23. | `a_note_is_void_if_it_was_restored_…` |
 | A witness misses an incarnation, and later shows its record to an old disk. | After a clean stop, the note names the witness, whose answer is still needed. | `after_a_clean_stop_…` |
 
-A leader [answers ahead of its disk](ahead-of-the-disk.md), but does not count that copy, so its note need not cover it. As after any poll, the replica backs no log behind the best one reported, and serves nothing until it has applied that.
+A leader [answers ahead of its disk](ahead-of-the-disk.md), but does not count that copy, so its note need not cover it. The replica backs no log behind the best of its sound peers, and serves nothing until it has applied that.
 
 A note also refutes a [stale witness](bugs/stale-witness-after-vouch.md), if it shows a later end than the witness's record.
 

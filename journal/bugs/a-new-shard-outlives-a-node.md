@@ -15,4 +15,4 @@ and acknowledged records were lost. It now forgets the word then too (`a_founder
 
 **Cost.** One more inquiry in the protocol, which no user may send.
 
-**What remains.** If one founder dies and another restarts before the shard has healed, an operator must vouch, as in any shard.
+**What remains.** If one founder dies, and another is rebooted before the shard has healed or restarts before it has heard of the shard, an operator must vouch, as in any shard.

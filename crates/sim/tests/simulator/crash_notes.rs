@@ -77,6 +77,26 @@ fn a_group_of_five_goes_on_after_any_restarts_that_leave_two_others_running() {
 }
 
 #[test]
+fn it_does_not_wait_for_entries_that_only_a_returning_peer_has_reported() {
+    let mut stage = Stage::group(5);
+    let writer = stage.writer(HOME);
+    stage.run_for(ms(100));
+    stage.stop(NODES[4], Stop::PowerCut);
+    stage.stop(CRASHED, Stop::Kill);
+    stage.isolate(LEADER);
+    stage.append(writer, ORDERS);
+    stage.run_for(ms(100));
+    stage.restart(LEADER, |_| {});
+    stage.heal();
+    stage.start(CRASHED).unwrap();
+    stage.step_until(|it| it.coverage().count(PROVED) > 0);
+    stage.stop(LEADER, Stop::PowerCut);
+    stage.wait_for("a leader", |it| it.leader(HOME).is_some());
+    [LEADER, NODES[4]].into_iter().for_each(|node| stage.start(node).unwrap());
+    stage.finish();
+}
+
+#[test]
 fn a_disk_that_is_rolled_back_or_emptied_waits_for_both_peers_at_every_start() {
     for harm in [MemoryDisk::restore, |disk: &MemoryDisk, _: &_| disk.wipe()] {
         let mut stage = Stage::group(3);

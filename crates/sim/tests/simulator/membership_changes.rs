@@ -113,6 +113,18 @@ fn a_new_shard_starts_although_a_founder_has_died() {
 }
 
 #[test]
+fn it_also_starts_if_another_founder_crashes_once_it_has_heard_of_the_shard() {
+    let (mut stage, _) = trio_and_a_spare();
+    add_shard(&mut stage);
+    stage.destroy(NODES[0]);
+    NODES[1..4].iter().for_each(|&node| stage.offer_topology(node));
+    stage.run_for(ms(50));
+    stage.stop(NODES[1], Stop::Kill);
+    stage.start(NODES[1]).unwrap();
+    stage.wait_for("a leader", |it| it.leader(NEW).is_some());
+}
+
+#[test]
 #[should_panic(expected = "the new shard waits for an operator")]
 fn known_issue_a_new_shard_does_not_start_if_one_founder_dies_and_another_restarts() {
     let (mut stage, _) = trio_and_a_spare();

@@ -246,11 +246,11 @@ impl RejoinState {
     }
 
     /// Clears a replica whose disk is current, and that has voted in no term after `term`. It too is sound only once it
-    /// has caught up with its peers, since it has forgotten the processes of theirs that it knew.
+    /// has caught up with its sound peers, since it has forgotten the processes of theirs that it knew.
     fn conclude_by_note(&mut self, term: u64) -> u64 {
         tracing::info!("its disk has all that its last process synced, so a majority is enough");
-        self.reported =
-            self.poll.reports.values().map(|report| report.end).max().unwrap_or_default();
+        let sound = self.poll.reports.values().filter(|report| report.is_sound);
+        self.reported = sound.map(|report| report.end).max().unwrap_or_default();
         self.poll = Poll { round: self.poll.round, ..Poll::default() };
         (self.is_cleared, self.is_proved, self.abstain_through) = (true, true, term);
         term
