@@ -208,3 +208,34 @@ fn a_deposed_leader_that_survives_in_the_middle_of_a_copy_does_not_mix_two_histo
         assert_eq!(stage.coverage().count("slices are missing"), 0);
     }
 }
+
+#[test]
+fn a_survivor_without_a_log_that_has_copied_beyond_the_sources_end_does_not_stop_the_shard() {
+    let mut rebuilds = 0;
+    for copy_ms in [100, 700, 1500, 4000] {
+        let (mut stage, [_, source, .., copier]) = (Stage::group(5), NODES);
+        let writer = stage.writer(HOME);
+        stage.save(writer, ORDERS);
+        stage.run_for(ms(100));
+        stage.isolate(source);
+        fill(&mut stage, writer, 1);
+        stage.kill(writer.user);
+        stage.nodes().for_each(|node| stage.slow_reads(node, ms(300)));
+        stage.restart(copier, |disk| disk.wipe());
+        stage.wait_for("the copy", |it| it.coverage().count("catching up from a snapshot") > 0);
+        stage.run_for(ms(copy_ms));
+        stage
+            .nodes()
+            .filter(|it| ![source, copier].contains(it))
+            .for_each(|it| stage.stop(it, Stop::PowerCut));
+        stage.nodes().for_each(|node| stage.slow_reads(node, ms(0)));
+        stage.heal();
+        stage.recover();
+        let writer = stage.writer(HOME);
+        stage.save(writer, ORDERS);
+        stage.run_for(ms(5000));
+        stage.save(writer, ORDERS);
+        rebuilds += stage.replica(copier, HOME).unwrap().mends;
+    }
+    assert!(rebuilds > 0, "it was never built anew");
+}

@@ -57,6 +57,11 @@ impl RecoveryState {
         self.first_incarnation == Some(incarnation)
     }
 
+    /// Passes that on to the replica that is built in its place.
+    pub fn note_first(&mut self, incarnation: Incarnation) {
+        self.first_incarnation = Some(incarnation);
+    }
+
     /// Notes whether a peer's report shows that the recovered shard has gone on to a group without this replica.
     pub(crate) fn note_successor(
         &mut self,

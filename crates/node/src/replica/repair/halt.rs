@@ -208,6 +208,11 @@ impl Replica {
         let disk = RecoveredShard { ballot, lost_through, ..RecoveredShard::default() };
         let founders = cx.placement(self.log.shard).founders.clone();
         let mut successor = Self::new(self.log.shard, &founders, disk, cx);
+        // It has the ballot, and knows how far its log went. So it needs no more answers than this one did.
+        if self.recovery.is_first(self.links.incarnation()) && self.rejoin.is_cleared() {
+            successor.recovery.note_first(successor.links.incarnation());
+            successor.rejoin.abstain_through = self.rejoin.abstain_through.max(self.log.term());
+        }
         successor.log.mends = self.log.mends + 1;
         successor
     }
