@@ -26,7 +26,7 @@ from .test_commands import PROGRAM
 from .wire import LATEST, Connection
 
 BURST, PATIENCE_S = 50, 30
-IDLE_S = 3  # twice as long as a shard waits before it stops its heartbeats
+IDLE_S = 2  # A shard stops its heartbeats after 1.5 s, and an idle job's next tick comes after 3 s.
 
 
 class Idle(Billing):

@@ -10,6 +10,7 @@
 
 **An option that was not taken.** Announcing seldom in every idle job would delay the windows and timers of the jobs behind it.
 
-**Tests.** The case of this name, and `audit/test_idle.py`.
+**Tests.** The case of this name, and `audit/test_idle.py`. That waited for over 3 s without a write, although a tick is stored every 3 s and the longest rest is 2.95 s.
+It now waits for 2 s, when the shards have been quiescent for half a second and stay so for another. All six of its tests then passed, in eight minutes.
 
 **Cost.** The first record after a rest follows one more marker. A job whose outputs another job reads still keeps its shards awake.
