@@ -51,4 +51,4 @@ A test on real processes then found three faults: [two notes](bugs/two-notes-ele
 - A node makes one more `pwrite`, of about 30 bytes for each replica, in each turn in which a sync has ended, and once a second when idle. It was not timed.
 - A return by a note waits 300 ms for the other peers first.
 - A reboot beside a dead peer still needs an operator, and so does a container whose `/dev/shm` is new at each start.
-- So does a crash of the second survivor before the first is back, and the death of the witness during a clean stop.
+- So does a crash of the second survivor before the first has caught up, its pause of over 3 s while the first is down, and the death of the witness during a clean stop.

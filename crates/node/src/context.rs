@@ -159,6 +159,11 @@ impl Context {
         self.now = now;
     }
 
+    /// Whether the node has stood still for seconds at some time after `tick`.
+    pub fn was_frozen_since(&self, tick: u64) -> bool {
+        tick < self.gap_tick
+    }
+
     /// For how long nothing has come from `node`.
     pub fn silence_ticks(&self, node: NodeId) -> u64 {
         let unknown = if node == self.me { 0 } else { u64::MAX };

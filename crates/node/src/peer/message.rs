@@ -226,7 +226,8 @@ pub(crate) struct RejoinReply {
     /// Whether the sender leads, and has had all of the shard's records, so that only damage explains a gap in them.
     #[serde(with = "tagline_log::FieldSince::<23>")]
     pub leads_with_all_copied: bool,
-    /// The asker's last few incarnations, each with the latest running time that the sender has heard from it.
+    /// The asker's last few incarnations, each with the latest running time that the sender has heard from it,
+    /// or the greatest number if the sender has been frozen since.
     #[serde(with = "tagline_log::FieldSince::<23>")]
     pub earlier_incarnations: Vec<(Incarnation, u64)>,
 }

@@ -221,14 +221,13 @@ fn a_note_shows_that_a_witness_has_missed_a_recovery() {
     assert_eq!(stage.role(CRASHED), Role::Returning);
 }
 
-#[test]
-#[should_panic(expected = "it goes on without the recovered shard's records")]
-fn known_issue_a_note_on_an_old_machine_is_believed_beside_a_node_that_a_recovery_has_given_up() {
+/// The node is moved and recovered without the old leader, which `silence` keeps away. It then starts on its old machine.
+fn is_old_note_believed_after_a_recovery(silence: fn(&mut Stage)) -> bool {
     let mut stage = Stage::group(3);
     let writer = stage.writer(HOME);
     stage.stop(CRASHED, Stop::Kill);
     stage.run_for(ms(100));
-    stage.isolate(LEADER);
+    silence(&mut stage);
     let copy = stage.disk(CRASHED).snapshot();
     change_machines(&mut stage, CRASHED, Some(&copy));
     stage.recover_without(&[LEADER]);
@@ -236,12 +235,39 @@ fn known_issue_a_note_on_an_old_machine_is_believed_beside_a_node_that_a_recover
     [CRASHED, LAGGARD].into_iter().for_each(|node| stage.stop(node, Stop::PowerCut));
     stage.run_for(ms(100));
     stage.heal();
+    stage.resume(LEADER);
     change_machines(&mut stage, CRASHED, None);
     stage.run_for(ms(3000));
-    assert!(
-        stage.role(CRASHED) == Role::Returning,
-        "it goes on without the recovered shard's records"
-    );
+    stage.role(CRASHED) != Role::Returning
+}
+
+#[test]
+fn a_peer_that_has_been_frozen_since_may_have_missed_a_recovery() {
+    assert!(!is_old_note_believed_after_a_recovery(|stage| {
+        stage.isolate(LEADER);
+        stage.pause(LEADER);
+    }));
+}
+
+#[test]
+#[should_panic(expected = "it goes on without the recovered shard's records")]
+fn known_issue_a_note_on_an_old_machine_is_believed_beside_a_node_that_a_recovery_has_given_up() {
+    let is_believed = is_old_note_believed_after_a_recovery(|stage| stage.isolate(LEADER));
+    assert!(!is_believed, "it goes on without the recovered shard's records");
+}
+
+#[test]
+fn a_peer_that_was_frozen_before_the_crash_still_counts() {
+    let mut stage = Stage::group(3);
+    let writer = stage.writer(HOME);
+    stage.stop(LEADER, Stop::PowerCut);
+    stage.pause(LAGGARD);
+    stage.run_for(ms(5000));
+    stage.resume(LAGGARD);
+    stage.save(writer, ORDERS);
+    stage.run_for(ms(1000));
+    crash(&mut stage, CRASHED, |_| {});
+    stage.save(writer, ORDERS);
 }
 
 #[test]

@@ -46,6 +46,8 @@ struct Count {
 struct Heard {
     count: u64,
     running_ms: Option<u64>,
+    /// It has answered a message that was sent at this tick or later.
+    alive_at_tick: u64,
 }
 
 impl Count {
@@ -63,7 +65,7 @@ impl Count {
         }
         let (count, running_ms) =
             (earlier.count.max(letter.count), earlier.running_ms.max(letter.running_ms));
-        self.heard.push_back((letter.from, Heard { count, running_ms }));
+        self.heard.push_back((letter.from, Heard { count, running_ms, ..earlier }));
         earlier.count.saturating_sub(letter.count) <= 1
     }
 }
@@ -81,11 +83,20 @@ impl PeerLinks {
         (letter.count, letter.echo) = (*own, echo.map_or(0, |(_, it)| it.count));
     }
 
-    /// For how long it has heard each of a peer's last incarnations run, except the present one.
-    pub(crate) fn earlier_incarnations_of(&self, peer: NodeId) -> Vec<(Incarnation, u64)> {
+    /// For how long it has heard each of a peer's last incarnations run, except the present one. If this node has been
+    /// frozen since one last answered, a recovery may have let that peer go on without it, for any length of time.
+    pub(crate) fn earlier_incarnations_of(
+        &self,
+        peer: NodeId,
+        cx: &Context,
+    ) -> Vec<(Incarnation, u64)> {
         let heard = self.counts.0.get(&peer).into_iter().flat_map(|it| it.heard.iter().rev());
         let earlier = heard.filter(|(it, _)| Some(*it) != self.incarnation_of(peer));
-        earlier.filter_map(|&(it, heard)| Some((it, heard.running_ms?))).take(TOLD_LIVES).collect()
+        let running_ms = |heard: Heard| match cx.was_frozen_since(heard.alive_at_tick) {
+            true => Some(u64::MAX),
+            false => heard.running_ms,
+        };
+        earlier.filter_map(|&(it, heard)| Some((it, running_ms(heard)?))).take(TOLD_LIVES).collect()
     }
 
     /// Takes in a message's counts. False if the peer has sent much later ones, so that it is either
@@ -101,10 +112,14 @@ impl PeerLinks {
         if let Some(running_ms) = letter.running_ms.filter(|_| is_echoed) {
             count.pace.note_answer(letter.from, running_ms, count.rose_at);
         }
+        let asked_at_tick = if is_echoed { count.rose_at_tick } else { 0 };
         if is_echoed && cx.ticks >= count.rose_at_tick + RISE_TICKS {
             (count.own, count.rose_at_tick, count.rose_at) = (count.own + 1, cx.ticks, cx.time());
         }
         let is_current = count.hear(letter);
+        if let Some((_, heard)) = count.heard.back_mut().filter(|(it, _)| *it == letter.from) {
+            heard.alive_at_tick = heard.alive_at_tick.max(asked_at_tick);
+        }
         if !is_current {
             self.send(from, Message::Introduce, cx);
         }

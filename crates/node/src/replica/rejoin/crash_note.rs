@@ -37,7 +37,7 @@ pub(crate) struct CrashNote {
 }
 
 impl CrashNote {
-    /// Whether a peer has heard its incarnation run on, as after a machine is restored with its memory.
+    /// Whether a peer has heard its incarnation run on, as after a machine is restored with its memory, or cannot tell.
     pub fn is_outlived(&self, report: &RejoinReply) -> bool {
         let mut heard = report.earlier_incarnations.iter();
         heard.any(|&(it, running_ms)| it == self.incarnation && running_ms > self.running_ms)

@@ -147,7 +147,7 @@ impl Replica {
                     && !self.log.has_deferred_copy()
                     && cx.topology.format() >= 23,
                 earlier_incarnations: match cx.topology.format() >= 23 {
-                    true => self.links.earlier_incarnations_of(to),
+                    true => self.links.earlier_incarnations_of(to, cx),
                     false => Vec::new(),
                 },
             };
