@@ -15,6 +15,6 @@ While half of it is in use, windows shrink to an even share, and reads with larg
 - Reserving room for all credit fails too. An idle read needs credit to hear of its next record, and that cannot be taken back.
 - A hard limit would let a few stuck tasks, such as those of a shard without a leader, starve all others.
 
-**Tests.** `log/src/client/read_turns/tests.rs` counts bytes: 176 reads of slices of a megabyte hold over 350 MiB without an allowance, and under 28 MiB with one of 16. Two in three of the simulator's workers that are short of memory now have a tiny allowance. The case holds.
+**Tests.** `log/src/client/read_turns/tests.rs` counts bytes: 176 reads of slices of a megabyte hold over 350 MiB without an allowance, and under 28 MiB with one of 16. In the simulator's random runs, two in three of the workers that are short of memory now have a tiny allowance. The case holds.
 
 **Cost.** When a backlog begins, up to a window of each read is sent twice. A task that is stuck for over a second keeps up to two deliveries outside the allowance. An ordered read holds a delivery from each of its shards, whatever the allowance.

@@ -92,6 +92,8 @@ pub struct Deployment {
     format: u32,
     /// Set if workers have next to no memory, to the chance of each fault at each use of a cache.
     cache_fault_chance: Option<f64>,
+    /// Whether most workers' reads must take turns.
+    cramps_reads: bool,
 }
 
 impl Deployment {
@@ -177,6 +179,7 @@ impl Deployment {
             job_outputs: BTreeMap::new(),
             format: 0,
             cache_fault_chance: None,
+            cramps_reads: false,
         }
     }
 
@@ -194,8 +197,14 @@ impl Deployment {
 
     /// Starts a worker with no duties.
     pub fn hire(&mut self, world: &mut World) -> WorkerId {
-        let chance = self.cache_fault_chance;
-        let worker = world.launch(|topology, seed| WorkerProcess::new(topology, seed, chance));
+        let (chance, cramps_reads) = (self.cache_fault_chance, self.cramps_reads);
+        let worker = world.launch(|topology, seed| {
+            let mut worker = WorkerProcess::new(topology, seed, chance);
+            if cramps_reads {
+                worker.cramp_reads(seed);
+            }
+            worker
+        });
         world.client(worker).name = worker.number();
         self.duties.insert(worker, BTreeMap::new());
         worker
@@ -205,6 +214,12 @@ impl Deployment {
     /// fault with this chance at each use. It must come before the first is hired.
     pub fn cramp_memory(&mut self, cache_fault_chance: f64) {
         self.cache_fault_chance = Some(cache_fault_chance);
+    }
+
+    /// The same, and most workers also get a tiny allowance for what they have read and not processed.
+    fn cramp_memory_and_reads(&mut self, cache_fault_chance: f64) {
+        self.cramp_memory(cache_fault_chance);
+        self.cramps_reads = true;
     }
 
     /// Has the job announce no keys on this worker, as if its author had forgotten to.

@@ -52,7 +52,7 @@ impl WorkerProcess {
     pub(super) fn new(topology: Topology, seed: u64, cache_fault_chance: Option<f64>) -> Self {
         let memory =
             cache_fault_chance.map_or_else(Memory::unlimited, |it| cramped_memory(seed, it));
-        let (mut session, worker) = (
+        let (session, worker) = (
             Session::new(topology, seed),
             Threads::new(move || {
                 Worker::new(
@@ -62,9 +62,6 @@ impl WorkerProcess {
                 .with_memory(memory.clone())
             }),
         );
-        if cache_fault_chance.is_some() {
-            session.limit_unread_bytes(UNREAD_BYTES[(seed % 3) as usize]);
-        }
         Self {
             session,
             worker,
@@ -79,6 +76,11 @@ impl WorkerProcess {
             renews_claims: true,
             duties: AssignedTasks::default(),
         }
+    }
+
+    /// Gives its reads one of several allowances, of which most are tiny.
+    pub(super) fn cramp_reads(&mut self, seed: u64) {
+        self.session.limit_unread_bytes(UNREAD_BYTES[(seed % 3) as usize]);
     }
 
     /// Starts a worker that gets its duties from the controller.
