@@ -210,7 +210,7 @@ pub(crate) fn play(world: &mut World) -> Result<Vec<Breach>, Breach> {
     let mut deployment = Deployment::planned(world, setup, Some("answering"), |_| {});
     deployment.format = LOOKUP_FORMAT;
     if world.rng.random() {
-        deployment.cramp_memory_and_reads([0.0, 0.001][world.rng.random_range(0..2)]);
+        deployment.cramp_memory([0.0, 0.001][world.rng.random_range(0..2)]);
     }
     let (mut manager, mut grower) = (Manager::new(world, deployment), Grower::default());
     // A simulated worker's threads share their connections, by which a node tells real ones apart.

@@ -92,8 +92,8 @@ pub struct Deployment {
     format: u32,
     /// Set if workers have next to no memory, to the chance of each fault at each use of a cache.
     cache_fault_chance: Option<f64>,
-    /// Whether most workers' reads must take turns.
-    cramps_reads: bool,
+    /// What each worker's reads may hold.
+    unread_bytes: usize,
 }
 
 impl Deployment {
@@ -179,7 +179,7 @@ impl Deployment {
             job_outputs: BTreeMap::new(),
             format: 0,
             cache_fault_chance: None,
-            cramps_reads: false,
+            unread_bytes: usize::MAX,
         }
     }
 
@@ -197,12 +197,10 @@ impl Deployment {
 
     /// Starts a worker with no duties.
     pub fn hire(&mut self, world: &mut World) -> WorkerId {
-        let (chance, cramps_reads) = (self.cache_fault_chance, self.cramps_reads);
+        let (chance, unread_bytes) = (self.cache_fault_chance, self.unread_bytes);
         let worker = world.launch(|topology, seed| {
             let mut worker = WorkerProcess::new(topology, seed, chance);
-            if cramps_reads {
-                worker.cramp_reads(seed);
-            }
+            worker.limit_unread_bytes(unread_bytes);
             worker
         });
         world.client(worker).name = worker.number();
@@ -216,10 +214,9 @@ impl Deployment {
         self.cache_fault_chance = Some(cache_fault_chance);
     }
 
-    /// The same, and most workers also get a tiny allowance for what they have read and not processed.
-    fn cramp_memory_and_reads(&mut self, cache_fault_chance: f64) {
-        self.cramp_memory(cache_fault_chance);
-        self.cramps_reads = true;
+    /// Gives the workers that are hired from now on this allowance for what they have read and not processed.
+    pub fn limit_unread_bytes(&mut self, bytes: usize) {
+        self.unread_bytes = bytes;
     }
 
     /// Has the job announce no keys on this worker, as if its author had forgotten to.

@@ -86,7 +86,7 @@ pub(crate) fn play(world: &mut World, subject: Subject) -> Result<Vec<Breach>, B
         || (matches!(subject, Subject::Forwarding | Subject::Releases | Subject::Repartition)
             && world.rng.random())
     {
-        deployment.cramp_memory_and_reads([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
+        deployment.cramp_memory([0.0, 0.0001, 0.001][world.rng.random_range(0..3)]);
     }
     let mut follower = (subject == Subject::Chain).then(|| Follower::start(world, &mut deployment));
     let mut manager = Manager::new(world, deployment);

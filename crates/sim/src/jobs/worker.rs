@@ -22,9 +22,6 @@ use crate::{Program, World};
 /// never outrank a later assignment.
 pub(super) const CLAIM_STEP: u64 = 1 << 20;
 
-/// What a worker that is short of memory allows its reads.
-const UNREAD_BYTES: [usize; 3] = [usize::MAX, 20_000, 2_000];
-
 /// Runs tasks of the simulated job.
 pub struct WorkerProcess {
     session: Session,
@@ -78,9 +75,8 @@ impl WorkerProcess {
         }
     }
 
-    /// Gives its reads one of several allowances, of which most are tiny.
-    pub(super) fn cramp_reads(&mut self, seed: u64) {
-        self.session.limit_unread_bytes(UNREAD_BYTES[(seed % 3) as usize]);
+    pub(super) fn limit_unread_bytes(&mut self, bytes: usize) {
+        self.session.limit_unread_bytes(bytes);
     }
 
     /// Starts a worker that gets its duties from the controller.

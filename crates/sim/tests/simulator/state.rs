@@ -121,6 +121,21 @@ fn a_successor_replays_only_what_the_last_marker_needs_although_nothing_was_trim
 }
 
 #[test]
+fn successors_whose_reads_must_take_turns_get_through_their_backlogs() {
+    for bytes in [2_000, 20_000] {
+        let mut scene = Scene::with(|job| {
+            job.cramp_memory(0.0);
+            job.limit_unread_bytes(bytes);
+        });
+        for is_killed in [true, false] {
+            scene.lose(is_killed);
+            scene.pay_and_wait(200);
+        }
+        scene.finish();
+    }
+}
+
+#[test]
 fn a_successor_reports_its_progress_while_it_restores() {
     let mut scene = Scene::new(0.0);
     scene.lose(true);

@@ -47,7 +47,7 @@ pub(super) fn play_variant(
     let mut deployment = Deployment::planned(world, setup, variant, |_| {});
     let ticker = variant.map(|_| deployment.start_ticker(world));
     if world.rng.random_ratio(1, 4) || ticker.is_some() {
-        deployment.cramp_memory_and_reads(0.0);
+        deployment.cramp_memory(0.0);
     }
     let mut manager = Manager::new(world, deployment);
     let mut controller = Controller::new(world, &manager.deployment);
