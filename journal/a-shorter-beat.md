@@ -1,6 +1,6 @@
 # A shorter beat under load
 
-**Decision.** A leader halves [its beat](one-beat.md) to 1 ms while its rounds would still carry 12 KiB and its commits take at most 4 ms.
+**Decision.** The beat stays at 2 ms, since [a longer race](#the-race-that-turned-it-off) showed no gain. With `Tuning::max_beat_halvings`, a leader halves [its beat](one-beat.md) to 1 ms while its rounds would still carry 12 KiB and its commits take at most 4 ms.
 That took 2.3 ms off the main job's p50 in the one usable race. **The goal of a p50 of 12 ms is missed.**
 
 ## The problem
@@ -48,6 +48,18 @@ This is 200,000 events/s in the job's own shape on three workers, and the host w
 - The beat is only halved, so that leaders under different loads still share syncs.
 - **A second halving is off** (`Tuning::max_beat_halvings`). It gained 2.9 ms more above, for 0.6 cores. But a contended host makes fewer rounds than the beat allows, and on the quiet one it cost 0.9 more.
   With the first halving's 0.7, we expect that to take the main job from 8.8 cores to over its budget of 10.
+
+## The race that turned it off
+
+One build without link-time optimization ran `bench/billing --seconds 130 --job='--param horizon=70s'` with and without one halving, in turn, on an idle machine of 32 cores.
+Each run took 2,000,000 events/s. Its output was cut before the judge's verdict, so that was not seen.
+
+| | p50 / p99 of each run | worst second's p99 | CPU seconds of the whole machine |
+| --- | --- | --- | --- |
+| **A beat of 2 ms** | 20.0 / 72, 18.2 / 61, 17.0 / 65 | 153, 190, 140 | 2,496, 2,436, not apart |
+| One halving | 19.8 / 67, 17.1 / 69, 19.1 / 113 | 111, 313, 198 | 2,611, 2,691, not apart |
+
+The medians are within each other's range, the tail is no better, and it takes 5 to 10% more CPU. Neither had one of the very slow spells of which the halving was suspected.
 
 ## Taking a commit out of the chain
 

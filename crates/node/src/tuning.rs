@@ -17,7 +17,8 @@ pub struct Tuning {
     pub beat: Duration,
     /// Under load it halves its beat, for as long as its rounds still carry this much,
     pub least_round_bytes: usize,
-    /// and at most so many times. See journal/a-shorter-beat.md.
+    /// and at most so many times. It is off: one halving took 2 ms off the median in a short race, and nothing in longer
+    /// ones, for more CPU. Try it where each node has a disk of its own, and near peers. See journal/a-shorter-beat.md.
     pub max_beat_halvings: u32,
     /// The longest that writes wait after a beat for the entries of other shards.
     pub gather_time: Duration,
@@ -60,7 +61,7 @@ impl Default for Tuning {
             proposal_slack_bytes: 32 << 10,
             beat: Duration::from_millis(2),
             least_round_bytes: 12 << 10,
-            max_beat_halvings: 1,
+            max_beat_halvings: 0,
             gather_time: Duration::from_micros(600),
             proposal_bytes: 2 << 20,
             value_log_bytes: 40 << 10,
