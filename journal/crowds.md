@@ -102,6 +102,10 @@ to a shard as among 497. We sorted every packet of those five machines by its fi
 
 A slow spare would notice a lost controller late, so it pings the next replica, which then announces its election. Spares' long beats wait for format 23, since an older worker would take them for a failure.
 
+One rehearsal of 497 machines on an idle one of 32 cores, at 2,000 events/s and with the control shard's machines held to 5,000 packets a second each way, had **a longest wait of 1.7 s**. Every answer was right.
+The controller's machine had 1,850 packets a second in and 2,300 out before the fault. Its successor had 2,000 and 2,800 in the first second, and at most 4,000 and 4,300 three to four seconds later, when it made its own calls.
+The old code was not rehearsed at that size. Namespaces have no tunnels and no cost for a packet, so only separate machines can confirm this.
+
 **What it costs.** A frozen worker is noticed up to 100 ms later among 128 tasks, 160 ms among 164, and 300 ms among 331 or more. `status` shows it as up for longer. After a failover, age stands still and edits wait for 6 ms for each node.
 
 **Not built:** a standby that claims its task without the controller. A task with little state has no standby, claims would need a second issuer, and a dead task's only witness would be its shard's new leader.

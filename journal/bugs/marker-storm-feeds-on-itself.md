@@ -27,6 +27,10 @@ The host kept the cores waiting for 152 s in the first run of the old code, and 
 | The fewest markers saved in a second of that run | 39,000, 40,000, 40,000 | 29,000, 31,000, 31,000 |
 | The p99 at its end, ms | 23, 9, 10 | 11, 9, 8 |
 
+**With real tasks, the latency did not come all the way back.** In one run of [`bench/storm-of-tasks`](../../bench/storm-of-tasks), billing's 400 tasks committed 58,000 markers a second, with a p99 of 28 ms. Every answer was right.
+A worker that was paused for 5 s cost one second with a p99 of 582 ms, and then 30 to 60. A frozen rack cost four seconds, with a longest wait of 1,950 ms. The four workers and two nodes that were left then committed 28,000 markers a second, with a p99 of 60 to 100 ms.
+Twenty seconds later, four seconds had 225 to 717 ms, so the script's check failed. We did not trace those.
+
 **Cost.** Catching up three times as fast takes the log's thread from commits for a second or two, as the table shows. Writers made that up within three seconds.
 
 **Test.** `marker_storm.rs` in the simulator.
