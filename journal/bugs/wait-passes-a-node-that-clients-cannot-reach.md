@@ -9,6 +9,6 @@
 **Fix.** Lost clients now rank above everything but a hung disk, which `wait` sees anyway. Such an absence also stops growing at 30 s, or earlier relapses could have made `wait` fail for 810 s after the clients were back.
 A second field in the node's status would not have been sent during an upgrade, when it matters most.
 
-**Cost.** While a node is both slow and out of its clients' reach, the controller hears only of the clients, and leaves tasks on its machine.
+**Cost.** While a node was both slow and out of its clients' reach, the controller heard only of the clients, and left tasks on its machine. From format 23 on, the status has that second field after all, and the node's beat names the slowness.
 
 **Tests.** `health::tests::slow_syncs_do_not_hide_lost_clients_…`, and the case of this name.

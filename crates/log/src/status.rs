@@ -39,6 +39,9 @@ pub struct NodeStatus {
     /// The room that it keeps for open transactions and rescales, if only that makes its disk full.
     #[serde(with = "crate::FieldSince::<23>")]
     pub kept_bytes: u64,
+    /// What else it has found, if its symptom is that clients cannot reach it. None before format 23.
+    #[serde(with = "crate::FieldSince::<23>")]
+    pub slowness: Option<Symptom>,
 }
 
 impl NodeStatus {

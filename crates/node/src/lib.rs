@@ -516,6 +516,7 @@ impl Node {
             disk_bytes: usage.disk_bytes,
             written_bytes: usage.written_bytes,
             symptom: cx.health.symptom,
+            slowness: cx.health.hidden_slowness().filter(|_| cx.topology.format() >= 23),
             certificate_expiry_s: self.certificate_expiry_s,
             other_processes: self.other_processes,
             process: (cx.topology.format() >= 22).then_some(self.process),

@@ -301,7 +301,9 @@ async fn send_beat(
     let led = leads.clone().map(|replica| (replica.shard, replica.voters.len())).collect();
     let settled = leads.filter(|replica| replica.learners.is_empty());
     let voters = settled.map(|replica| (replica.shard, replica.voters.clone())).collect();
-    let tagline_log::NodeStatus { topology_version, symptom, has_stalled_copy, .. } = status;
+    // Lost clients are nothing to a worker, and must not hide that its machine is slow.
+    let symptom = status.slowness.or(status.symptom);
+    let tagline_log::NodeStatus { topology_version, has_stalled_copy, .. } = status;
     let beat = NodeHeartbeat {
         id,
         node,
