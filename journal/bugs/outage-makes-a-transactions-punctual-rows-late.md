@@ -13,6 +13,8 @@ The first tick without one lets the watermark catch up, since an abort leaves no
 
 The hold shares the two words that a mark has for its leads (`log/src/clock_lead.rs`), so no index, message or backup changes its layout. Only watermarks read it, and every other reader sees true clocks.
 
+A test of this fix found that it missed an outage of over a day, after which the logged time leaps only at `clock accept` ([the case](../../tests/cases/long-outage-makes-a-transactions-rows-late-after-clock-accept)). That leap now counts too, as does one at a move.
+
 **A fix that was undone.** The first one gave such marks a steady time that left the outage out. That told every other reader a false time, which [got covered refunds rejected](outage-with-an-open-transaction-gets-covered-refunds-rejected.md).
 
 **What was rejected.** To abort the transaction breaks the promise that an outage aborts nothing. To refuse the other producers would stop them for a whole timeout if the transaction's producer had died.

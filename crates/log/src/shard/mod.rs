@@ -260,11 +260,8 @@ impl ShardState {
         proposal: Proposal<&'a [u8]>,
         mut take: impl FnMut(Stamp, &[Stored<'a>]),
     ) -> (Vec<Result<Answer, Refusal>>, Vec<Effect>) {
-        let before = transactions::Times::of(&self.clock);
-        self.clock.advance(proposal.clock, self.format);
-        if self.format >= 23 {
-            self.transactions.pass(before, transactions::Times::of(&self.clock));
-        }
+        let format = self.format;
+        self.move_clock(|clock| clock.advance(proposal.clock, format));
         self.has_proposal_in_term = true;
         let floor = proposal.floor.min(LAST_STAMP).max(self.clock.stamp());
         self.last_stamp = self.last_stamp.max(floor);
@@ -388,7 +385,7 @@ impl ShardState {
             }
             Command::Retire(spaces) => self.retire(spaces, effects)?,
             Command::AcceptClocks(wall_ms) => {
-                self.clock.accept(wall_ms);
+                self.move_clock(|clock| clock.accept(wall_ms));
                 self.clock.skew().map_or(Ok(()), |skew| Err(Refusal::ClockSkew(skew)))?;
             }
             Command::AcceptLoss(ranges) => {
@@ -457,6 +454,16 @@ impl ShardState {
         self.counters.bytes += data.len() as u64;
         effects.stored.push(Stored { tag, mark, data });
         mark
+    }
+
+    /// Changes its times, and counts any leap against the transactions that are open.
+    #[inline]
+    fn move_clock(&mut self, change: impl FnOnce(&mut Clock)) {
+        let before = transactions::Times::of(&self.clock);
+        change(&mut self.clock);
+        if self.format >= 23 {
+            self.transactions.pass(before, transactions::Times::of(&self.clock));
+        }
     }
 
     fn next_stamp(&mut self) -> Stamp {

@@ -502,7 +502,7 @@ impl ShardState {
             return;
         }
         self.last_stamp = self.last_stamp.max(stamp);
-        self.clock.raise_to(logged_ms);
+        self.move_clock(|clock| clock.raise_to(logged_ms));
         for (space, restored) in restored_ticks {
             self.restored_ticks.entry(space).or_insert(restored);
         }

@@ -256,6 +256,15 @@ fn an_outage_holds_a_transactions_tags_until_it_is_published_and_changes_no_cloc
 }
 
 #[test]
+fn an_outage_that_an_operator_has_to_accept_holds_them_too() {
+    const OUTAGE_S: u32 = 25 * 3600;
+    let mut shard = Shard::with_slot(&[A]);
+    have_outage(&mut shard, 1000 * u64::from(OUTAGE_S));
+    shard.run(Command::AcceptClocks(shard.wall_ms)).unwrap();
+    assert_eq!(hold_s(&mut shard, A), OUTAGE_S);
+}
+
+#[test]
 fn a_slot_that_outlasts_its_timeout_holds_its_tags_where_they_were_then() {
     let mut shard = Shard::with_slot(&[A]);
     shard.wait(TIMEOUT_MS.into());
