@@ -79,7 +79,8 @@ fn while_a_backup_waits_for_a_commit_only_further_commits_wait() {
     shard.home(HomeStep::Finish(FIRST)).unwrap();
     assert_eq!(shard.run(settle()), Ok(Answer::Done));
     assert!(shard.open(SECOND).is_ok());
-    assert_eq!(shard.commit(SECOND, &[]), Err(Refusal::Busy));
+    let commit = HomeStep::Decide { owner: OWNER, id: SECOND, commits: true };
+    assert_eq!(shard.home(commit), Err(Refusal::Busy));
 }
 
 #[test]
