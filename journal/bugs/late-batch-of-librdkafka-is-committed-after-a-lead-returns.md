@@ -8,6 +8,8 @@
 
 **Fix.** The note is for one term of one shard. A connection from before that lead is believed only once the log has taken a batch from it.
 
-**Test.** The case, and `batches_are_not_believed_on_a_connection_from_before_the_lead_until_it_is_used`.
+A test of that fix got the delayed requests in by [moving their partition](../../tests/cases/late-batch-is-committed-after-its-partition-moves) to another shard of the same node. So a partition that has moved has a note of its own for each move, and no connection is believed there before it is used.
+
+**Test.** The cases, and `batches_are_not_believed_on_a_connection_from_before_the_lead_until_it_is_used`.
 
 **Cost.** A producer that has aborted in its epoch may be asked for one retry after a change of leader. Sarama can fail that transaction, and KafkaJS can [repeat its other requests](kafkajs-stores-a-record-twice-after-an-abort.md), as it can at any change of leader.

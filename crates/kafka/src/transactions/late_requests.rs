@@ -12,8 +12,8 @@ use std::hash::{BuildHasher, Hash, RandomState};
 use std::time::Instant;
 
 use smallvec::SmallVec;
-use tagline_log::ShardId;
 use tagline_log::transaction::Producer;
+use tagline_log::{ShardId, Tag};
 
 /// Each table forgets its older half at this size.
 const MAX_ENTRIES: usize = 50_000;
@@ -46,8 +46,17 @@ pub enum Series<'a> {
     Steps(Producer),
     /// Its `TxnOffsetCommit` requests for the groups of a shard.
     Offsets(Producer, ShardId),
-    /// Its `Produce` requests for a shard.
-    Batches(Producer, ShardId),
+    /// Its `Produce` requests.
+    Batches(Producer, Destination),
+}
+
+/// Partitions that have been led by the same nodes as one another.
+#[derive(Clone, Copy, Hash, PartialEq, Eq)]
+pub enum Destination {
+    /// Those that have always been on this shard.
+    Shard(ShardId),
+    /// One that has been moved so many times. It may have been elsewhere during this lead.
+    Moved(Tag, usize),
 }
 
 #[derive(Clone, Copy)]
@@ -134,17 +143,18 @@ impl LateRequests {
         self.turn(Series::Steps(producer), lead.term, None, now);
     }
 
-    /// Says whether a connection is known to be the newest through which a producer has sent batches for a shard, and notes
-    /// it if so. One from before this lead may have been given up for another node, until [it is used](Self::note_batches).
+    /// Says whether a connection is known to be the newest through which a producer has sent batches there, and notes
+    /// it if so. One from before this lead or a move may have been given up for another node, until [it is used](Self::note_batches).
     pub fn is_newest_for_batches(
         &mut self,
-        (producer, shard): (Producer, ShardId),
+        (producer, to): (Producer, Destination),
         lead: Lead,
         via: Connection,
         now: Instant,
     ) -> bool {
-        let since = Some(lead.began).max(self.forgotten_until);
-        let turn = self.turn(Series::Batches(producer, shard), lead.term, since, now);
+        let arrived = if let Destination::Shard(_) = to { lead.began } else { now };
+        let since = Some(arrived).max(self.forgotten_until);
+        let turn = self.turn(Series::Batches(producer, to), lead.term, since, now);
         if turn.last.is_some() || Some(via.accepted) > turn.since {
             turn.last = turn.last.max(Some(via.number));
         }
@@ -154,12 +164,12 @@ impl LateRequests {
     /// The log has taken batches from this connection.
     pub fn note_batches(
         &mut self,
-        (producer, shard): (Producer, ShardId),
+        (producer, to): (Producer, Destination),
         lead: Lead,
         via: Connection,
         now: Instant,
     ) {
-        let key = self.hasher.hash_one(Series::Batches(producer, shard));
+        let key = self.hasher.hash_one(Series::Batches(producer, to));
         if let Some(turn) = self.turns.get_mut(&key).filter(|it| it.term == lead.term) {
             (turn.last, turn.used) = (turn.last.max(Some(via.number)), now);
         }
@@ -322,7 +332,7 @@ mod tests {
 
     #[test]
     fn batches_are_not_believed_on_a_connection_from_before_the_lead_until_it_is_used() {
-        let (mut node, sender) = (Node::new(), (PRODUCER, ShardId(1)));
+        let (mut node, sender) = (Node::new(), (PRODUCER, Destination::Shard(ShardId(1))));
         let ([old, new], now) = ([5, 11].map(|it| node.arrival(it, 0).via), node.at(12));
         let (first, second) = (node.lead, Lead { term: 3, began: node.at(10) });
         let requests = &mut node.requests;
@@ -334,6 +344,8 @@ mod tests {
         let believed =
             [old, new, old].map(|it| requests.is_newest_for_batches(sender, second, it, now));
         assert_eq!(believed, [true, true, false]);
+        let moved = (PRODUCER, Destination::Moved(Tag::local(ShardId(2), 1, 0), 1));
+        assert!(!requests.is_newest_for_batches(moved, first, old, now));
     }
 
     #[test]

@@ -25,7 +25,7 @@ use tokio::time::sleep;
 
 pub use coordinator::{Holder, TransactionError};
 pub use inspect::{STATES, state_name};
-pub use late_requests::{Arrival, Connection};
+pub use late_requests::{Arrival, Connection, Destination};
 
 use crate::broker::LeadTimes;
 use crate::groups::shard_of;

@@ -16,6 +16,7 @@ use super::{Fates, MAX_BATCH_BYTES};
 use crate::accumulator::{AppendResult, ProducedBatch};
 use crate::api::ClientContext;
 use crate::headroom::WriteTurns;
+use crate::transactions::Destination;
 
 pub async fn submit(
     caller: &ClientContext<'_>,
@@ -68,6 +69,12 @@ fn stage(
         (Arc::clone(&caller.broker.transactions), Arc::clone(&caller.doubted_batches));
     let (via, parts) = (caller.via(), Vec::from_iter(items.iter().map(|it| (it.tag, it.parts[0]))));
     let lead = transactions.lead(shard).ok().filter(|_| is_believed);
+    let destinations = Vec::from_iter(parts.iter().map(|&(tag, _)| {
+        match caller.broker.host.catalog.borrow().times_moved(tag) {
+            0 if tag.anchor() == shard => Destination::Shard(shard),
+            times => Destination::Moved(tag, times),
+        }
+    }));
     for item in &mut items {
         let doubt = doubted.lock().resolve(item.tag, item.parts[0]);
         item.parts[0].evidence.may_begin_midway = doubt.is_some();
@@ -79,8 +86,12 @@ fn stage(
     // Batches have checksums from format 23 on.
     if parts[0].1.evidence.checksum.is_some() {
         let mut late_requests = transactions.late_requests.lock();
-        let is_current = lead.is_some_and(|it| {
-            late_requests.is_newest_for_batches((producer, shard), it, via, Instant::now())
+        let now = Instant::now();
+        // Each is asked, since that also notes the connection.
+        let is_current = lead.is_some_and(|lead| {
+            let is_newest =
+                |&&to: &&_| late_requests.is_newest_for_batches((producer, to), lead, via, now);
+            destinations.iter().filter(is_newest).count() == destinations.len()
         });
         stage = stage.not_before(if is_current {
             u64::MAX
@@ -93,13 +104,11 @@ fn stage(
             Ok(fates) => fates,
             Err(failure) => return vec![Err(failure); parts.len()],
         };
-        if let Some(lead) = lead.filter(|_| fates.iter().any(Result::is_ok)) {
-            transactions.late_requests.lock().note_batches(
-                (producer, shard),
-                lead,
-                via,
-                Instant::now(),
-            );
+        if let Some(lead) = lead {
+            let (mut late_requests, now) = (transactions.late_requests.lock(), Instant::now());
+            for (&to, _) in destinations.iter().zip(&fates).filter(|it| it.1.is_ok()) {
+                late_requests.note_batches((producer, to), lead, via, now);
+            }
         }
         for (&(tag, part), refusal) in
             parts.iter().zip(&fates).filter_map(|it| Some((it.0, it.1.err()?)))
