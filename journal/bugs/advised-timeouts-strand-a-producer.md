@@ -16,7 +16,7 @@ A producer that sends seldom has idle connections to silent nodes, which Java pr
 | --- | --- | --- | --- |
 | franz-go, dial timeout 750 ms, as before | 50 | 4.0, 17.4 (starved) | 7.2 |
 | 200 ms | 50; 12; 1 | 3.6, 10.1 (starved); 0.5, 5.1; 0.4, 2.7 | 7.5; 1.8; not timed |
-| **150 ms** | 24 | 0.6, 4.6 | 2.1 |
+| 150 ms, for those who give no dialer | 24; 50, in the case | 0.6, 4.6; 0.7, 6.3 | 2.1; not timed |
 | 750 ms, with a dialer that fails at once for 3 s | 12; 1 | 0.7, 2.8; 0.1, 3.3 | 2.8; not timed |
 | **The same for 250 ms** | 24 | 0.7, 2.9 | 3.6 |
 | Java, request timeout 2 s, as before | 12; 1 | 2.2, 2.8; 0.2, 5.2 | 2.9; 2.5 |
