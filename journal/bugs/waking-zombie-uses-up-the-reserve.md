@@ -18,4 +18,8 @@ They are stored as Raft entries before the shard refuses them. Up to 100 KB came
 
 **Cost.** A message between nodes has one more byte, or about twenty when a disk is short. Each operation reads its followers' room once more. Producers are refused sooner by as much as is in flight.
 
-**Limit.** A node counts only what its own leaders have in flight. The leaders on other nodes may admit as much again before they hear of it.
+**Several leaders.** A node counts only what its own leaders have in flight, so at first each node could admit the whole room. A test of the fix stalled three nodes with quotas of 32 MiB under twelve producers, and all disks ended with no byte free, in five of five runs (`bursts-at-three-leaders-lock-full-disks`).
+A node now has in flight only its share of the room, and answers *busy* beyond that. Producers share what is left until space is very low, and markers what is left until it is exhausted. The test is `so_do_bursts_at_the_leaders_on_different_nodes`.
+This slows writes only while a disk has less room than all nodes together might have in flight.
+
+**Limit.** Each node may always have about one operation in flight. So the reserve must hold one of the largest from each node that leads a shard of that disk.

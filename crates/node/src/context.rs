@@ -288,6 +288,11 @@ impl Context {
         self.peers.get(&peer).map_or(DiskSpace::Plenty, |peer| peer.space)
     }
 
+    /// How many shards should have a replica on this node.
+    pub fn shards_here(&self) -> usize {
+        self.topology.shards.values().filter(|it| it.replicas.contains(&self.me)).count()
+    }
+
     /// The room that a peer will have once it has stored all that this node has admitted.
     pub fn room_of(&self, peer: NodeId) -> Room {
         let room = self.peers.get(&peer).map_or(Room::at_level(DiskSpace::Plenty), |it| it.room);

@@ -10,6 +10,7 @@ use tagline_log::{Command, Operation, Refusal, ShardId, WriterId};
 use tagline_store::{DiskSpace, Room};
 
 use super::admission::takes_room;
+use crate::context::Context;
 use crate::replica::Replica;
 
 /// A piece of a move that names no more than this is as small as a trim, and is never held up.
@@ -50,6 +51,28 @@ pub(crate) fn fits(operation: &Operation, shard: ShardId, space: DiskSpace) -> b
     }
 }
 
+/// Whether an operation that [fits] must wait until what this node has in flight is stored. The leaders on other nodes
+/// write to the same disks, and may admit as much at this very moment. So each has only its share of the room.
+pub(crate) fn exceeds_share(
+    operation: &Operation,
+    weight: u64,
+    (shard, room): (ShardId, Room),
+    cx: &Context,
+) -> bool {
+    let in_flight = cx.admitted.queued_bytes + cx.admitted.proposed_bytes;
+    let overshoots = |leaders: usize| {
+        let others_bytes = (leaders as u64).saturating_sub(1).saturating_mul(in_flight + weight);
+        match room.after(others_bytes).after(weight).space() {
+            DiskSpace::Plenty | DiskSpace::Low => false,
+            DiskSpace::VeryLow | DiskSpace::Critical => !fits(operation, shard, DiskSpace::Low),
+            DiskSpace::Exhausted => !fits(operation, shard, DiskSpace::Exhausted),
+        }
+    };
+    let nodes = cx.topology.nodes.len();
+    // Small operations that never cease must not keep a large one out.
+    2 * in_flight > weight && overshoots(nodes) && overshoots(nodes.min(cx.shards_here()))
+}
+
 /// Keeps the reserve from operations that would take it in vain.
 #[derive(Default)]
 pub(crate) struct ReserveGuard {
@@ -73,7 +96,7 @@ impl ReserveGuard {
             // It would be out of order.
             Operation::Command(Command::Append(it)) => match self.refused_runs.get(&it.writer) {
                 Some(&(instance, first)) if instance == it.instance && first < it.first => {
-                    Err(Refusal::DiskFull)
+                    Err(Refusal::Busy)
                 }
                 _ => Ok(()),
             },

@@ -161,8 +161,12 @@ impl Proposer {
             self.awaited_input = AwaitedInput::default();
         }
         let does_fit = fits(operation, self.shard, space);
-        self.reserve_guard.note(operation, does_fit);
-        if does_fit {
+        let must_wait =
+            does_fit && budget::exceeds_share(operation, weight, (self.shard, room), cx);
+        self.reserve_guard.note(operation, does_fit && !must_wait);
+        if must_wait {
+            return Err(Refusal::Busy);
+        } else if does_fit {
             return Ok(LeftOut::default());
         }
         self.admit_awaited(operation, state, space, cx).ok_or(Refusal::DiskFull)
@@ -178,8 +182,13 @@ impl Proposer {
         let Operation::Command(command) = operation else { return None };
         let items = command.items_mut()?;
         let allowance_bytes = cx.store.awaited_input_allowance_bytes();
-        let shards = cx.topology.shards.values().filter(|it| it.replicas.contains(&cx.me)).count();
-        self.awaited_input.admit(items, state, space, allowance_bytes, shards.max(1) as u64)
+        self.awaited_input.admit(
+            items,
+            state,
+            space,
+            allowance_bytes,
+            cx.shards_here().max(1) as u64,
+        )
     }
 
     fn has_work(&self) -> bool {

@@ -4,7 +4,7 @@ use tagline_log::{Command, HolderId, Move, NodeId, ShardId, Stamp, Tag, WriterId
 use tagline_sim::{Fate, MovingClient, Shape, ms};
 use tagline_store::Disk;
 
-use super::{SMALL_BYTES, bulk, trim};
+use super::{SMALL_BYTES, bulk, is_taken, trim};
 use crate::harness::{HOME, NODES, Stage};
 
 /// Below this a disk is exhausted.
@@ -16,6 +16,15 @@ fn is_ever_exhausted(stage: &mut Stage, node: NodeId) -> bool {
         stage.run_for(ms(1));
         stage.disk(node).free_bytes().unwrap() + stage.disk(node).ballast_bytes() < LAST_BYTES
     })
+}
+
+/// It goes by the records that were stored, since the store's own rewrites may use all that is left.
+#[track_caller]
+fn assert_stops_where_space_is_very_low(stage: &mut Stage, shards: u16, free_bytes: u64) {
+    stage.run_for(ms(2000));
+    let replicas = (0..shards).filter_map(|shard| stage.replica(NODES[0], ShardId(shard)));
+    let stored_bytes: u64 = replicas.map(|it| it.counters.bytes).sum();
+    assert!((1..free_bytes - (64 << 10)).contains(&stored_bytes), "{stored_bytes} bytes");
 }
 
 #[test]
@@ -51,7 +60,25 @@ fn bursts_for_all_of_a_nodes_shards_share_its_room() {
     }
     stage.run_for(ms(20));
     stage.resume(NODES[0]);
-    assert!(!is_ever_exhausted(&mut stage, NODES[0]));
+    assert_stops_where_space_is_very_low(&mut stage, 8, 120 << 10);
+}
+
+#[test]
+fn so_do_bursts_at_the_leaders_on_different_nodes() {
+    let mut stage = Stage::new(Shape { nodes: 3, shards: 6, replicas: 3 }, None);
+    let users = [(); 12].map(|()| stage.user());
+    for (user, shard) in users.into_iter().zip((0..6).cycle()) {
+        assert!(is_taken(&mut stage, user, bulk(shard)));
+    }
+    NODES[..3].iter().for_each(|&node| stage.disk(node).leave_free(170 << 10));
+    stage.run_for(ms(500));
+    NODES[..3].iter().for_each(|&node| stage.pause(node));
+    for (user, shard) in users.into_iter().zip((0..6).cycle()).cycle().take(60) {
+        stage.client(user).publish(&[((bulk(shard), 1, 8000), None)]);
+    }
+    stage.run_for(ms(20));
+    NODES[..3].iter().for_each(|&node| stage.resume(node));
+    assert_stops_where_space_is_very_low(&mut stage, 6, (170 << 10) + 12_000);
 }
 
 #[test]
