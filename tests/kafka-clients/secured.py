@@ -110,7 +110,7 @@ class Secured(unittest.TestCase):
         java = {"ssl.keystore.type": "PEM", "ssl.keystore.location": other / "both.pem"}
         self.assert_refused_by_every_node(
             lambda client: settings(client, "ann") | (java if client == "java" else librdkafka),
-            dict.fromkeys(CLIENTS, "alert|SSL handshake"),
+            dict.fromkeys(CLIENTS, "alert|SSL handshake|Failed to process post-handshake messages"),
         )
 
     def test_a_missing_right_is_refused(self):

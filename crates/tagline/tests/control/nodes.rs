@@ -118,6 +118,7 @@ async fn a_node_that_crashes_beside_a_dead_peer_goes_on_by_itself() {
     kill(third).await;
     for (node, note) in [(first, "one"), (second, "two")] {
         cluster.spawn(&kill(node).await).unwrap();
+        cluster.cli().wait_until("a node listens", Duration::from_secs(60), |_| true).unwrap();
         cluster.cli().run(&["log", "append", "--tag", "notes", note]).unwrap();
     }
 }
