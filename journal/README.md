@@ -52,6 +52,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 
 | Page | Decision | What settled it |
 | --- | --- | --- |
+| [an-old-job](an-old-job.md) | `bench/aged` makes a job a week old in minutes, and puts it through its operations. | Every benchmark had a short `grace`. |
 | [remembering-charges](remembering-charges.md) | Billing remembers each charge for a horizon, and refuses only what is older than a forgotten one. | A stalled producer has 100 of 100 clicks charged, where it had none. |
 | [waiting-on-evidence](waiting-on-evidence.md) | A click waits while older impressions still arrive. The nodes' signs of a backlog stay. | A shipper that was 23 s behind had 500 of 500 clicks charged instead of 249. Without the signs, a backlog of clicks had 138 of 700. |
 | [room-for-state](room-for-state.md) | A job that is short of room gives up only what it never promised, unless its user says otherwise. | Dropping promised state by default gave wrong bills. |
@@ -88,6 +89,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 
 | Page | Decision | What settled it |
 | --- | --- | --- |
+| [generated-tests-of-sql](generated-tests-of-sql.md) | Replacements and stacked operators are tested on generated plans. | Tests that list cases miss what nobody has listed. |
 | [sql-plans-of-earlier-releases](sql-plans-of-earlier-releases.md) | Old SQL plans get the corrected functions wherever no state depends on the former ones. | Converting their stored rows was not built. |
 | [sql-against-flink](sql-against-flink.md) | Generated expressions are compared with Flink's recorded answers. | Fixing differences one report at a time had left eleven more. |
 | [sql-for-pacing](sql-for-pacing.md) | Nested values are canonical JSON. Windows with an offset, a zone or steps have an operator of their own. | A new kind of value would have changed every job's stored state. |
@@ -187,7 +189,7 @@ Older pages use some older words. The *door* is the Kafka broker, a *beat* is a 
 | [ahead-of-the-disk](ahead-of-the-disk.md) | A leader applies and answers committed entries before its own sync. | Three replicas hide any one slow disk. |
 | [scouting](scouting.md) | A successor asks for its state before its events need it. | It now computes where it waited, and its core is the limit. |
 | [librdkafkas-spin](librdkafkas-spin.md) | A crowd of idempotent librdkafka producers is paced on a busy machine. | They spin while a partition waits for an answer. |
-| [a-shorter-beat](a-shorter-beat.md) | A leader halves its beat while rounds are full and commits are quick. | It takes about 2 ms off the median, for CPU. |
+| [a-shorter-beat](a-shorter-beat.md) | The beat stays at 2 ms. | Halving it gained nothing in three races of 130 s. |
 | [reading-back](reading-back.md) | Nothing is read back into the page cache while the disk is slow. | The disk's slow spells should carry only the writes. |
 | [one-absence](one-absence.md) | One rule says how long any sick machine is avoided. | Three rules gave a slow machine its work back too soon. |
 | [twelve-machines-raced](twelve-machines-raced.md) | This version ran in turn with 0.6.0 on twelve machines. | Hosts vary more than any change, so only runs in turn can be compared. |

@@ -109,3 +109,19 @@ The old code was not rehearsed at that size. Namespaces have no tunnels and no c
 **What it costs.** A frozen worker is noticed up to 100 ms later among 128 tasks, 160 ms among 164, and 300 ms among 331 or more. `status` shows it as up for longer. After a failover, age stands still and edits wait for 6 ms for each node.
 
 **Not built:** a standby that claims its task without the controller. A task with little state has no standby, claims would need a second issuer, and a dead task's only witness would be its shard's new leader.
+
+## On 497 machines again
+
+**The question:** does a failover on separate machines take under 3 s, as the rehearsal did? One run of `d72bfb5f`, with 250,000 events/s for 100 s and the present advice for clients, **missed that with 5.1 s**, where it had been 12.
+Every answer was right, the latency was 19 / 82 ms, and the job ran 23 s after `tagline init`. The machines' traffic passed tunnels, and their processors vary.
+
+The rack of 50 did not go dark at once, since the fault took seconds to reach all machines. So the controller changed four times. These times are from the nodes' own clocks.
+
+| seconds after the first charge that waited | what happened |
+| --- | --- |
+| -2 to 0 | Another node was elected, and handed the control shard back to its preferred leader, which it could still reach. |
+| 1 to 1.5 | That controller was losing its links, and gave up workers that it no longer heard. 62 tasks were taken over in the next second. |
+| 2 | A third node was the controller. It handed over to a more preferred one at 3.6 s, before it had given anybody up. |
+| 4.2 | That one gave up the dark rack's workers. |
+
+So the last handover cost about two seconds. A new controller should give up the dead before it hands over, which is not built. A thousand machines were not tried.

@@ -539,7 +539,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A commit waited for the leader's own disk](commit-waits-for-the-leaders-own-disk.md)
 - [`tagline wait` passed a node that clients could not reach, if it was also slow](wait-passes-a-node-that-clients-cannot-reach.md)
 - [A disk that had healed kept a node with slow links leading](healed-disk-keeps-a-distant-peer-leading.md)
-- [A marker storm could feed on itself](marker-storm-feeds-on-itself.md)
+- [A marker storm could feed on itself](marker-storm-feeds-on-itself.md) *(open)*
 - [A copy hardly moved while its hosts were short of CPU](copy-starves-on-a-busy-host.md)
 - [Two crash notes elected a leader that lacked acknowledged records](two-notes-elect-a-leader-without-acknowledged-records.md)
 - [A crash during a start voided the crash note](crash-during-a-start-voids-the-crash-note.md)
@@ -657,6 +657,7 @@ A page is marked *open* if the [known issues](../../docs/known-issues.md) list s
 - [A vouch got past its check if a returning replica remembered a leader](vouch-passes-for-a-remembered-leader.md)
 - [A node that was drained and asked back elected a laggard on an operator's word](vouched-newcomer-elects-a-laggard.md)
 - [An old folder and its crash note undid a recovery](old-folder-and-its-note-undo-a-recovery.md) *(open)*
+- [A survivor that was built anew stopped a recovered shard](rebuilt-survivor-stops-a-recovered-shard.md)
 
 ## Full disks
 
